@@ -10,8 +10,8 @@
 - A file whose holders all refuse the work is copied to a worker with room (`jobs/rescues.rs`). That also serves the counting and striking of marks.
 - A retry is held to the effort of its files' first batch.
 - A worker remembers its answers to recuts, and a new leader lists the copies that exist (`past_recuts.rs`, `jobs/leftovers.rs`). See [the design](edits-take-turns.md).
-- The budget for work that each leader does again now covers the end of every edit and refresh on the cluster (`jobs/repeats.rs`).
+- A job that gets no further under leader after leader fails, by [its mark](the-high-water-mark.md).
 
 **Tests.** `simulator/tests/ending.rs`: `an_append_commits_though_both_holders_of_a_file_that_it_recuts_or_keeps_are_full` and `a_large_append_commits_though_no_leader_lasts_while_it_is_copied`.
 
-**Cost.** No format changes. A worker keeps up to 1 MiB of answers. An edit that eight or more leaders have failed to commit, over two stall timeouts, now fails even if the next might have succeeded. Locally the job with restarts commits after 21 s and four leaders; it takes 19 s with none.
+**Cost.** No format changes. A worker keeps up to 1 MiB of answers. Locally the job with restarts commits after 21 s and four leaders; it takes 19 s with none.

@@ -1,9 +1,13 @@
-# B701: two disks that each hang on one file can fail a commit
+# B701: two disks that each hung on one file could fail a commit
 
-**This bug is open.** It was found by an independent review by a model.
+**Found by** an independent review by a model.
 
-**How it shows.** Two of five disks each hang on one file whose other copy is sound, and links are slow. A refresh or an append exits with 1 in up to half of the tries.
+**How it showed.** Two of five disks each hung on one file whose other copy was sound, and links were slow. A refresh or an append exited with 1 in up to half of the tries.
 
-**The cause.** Guessed from the code: both holders become overdue, so neither is a source for the files that they share.
+**Cause.** Both holders became overdue, so neither was a source for the files that they shared.
 
-**The test** is `a_refresh_commits_though_two_disks_each_hang_on_one_file` in `cases_disks.py`, which is expected to fail.
+**Fix.** [Any holder that delivers is a source](copies-under-their-present-names.md) if there is no better, whether it has linked the file or not. A copy that fails is tried from another holder.
+
+**Test.** The case `a_refresh_commits_though_two_disks_each_hang_on_one_file`.
+
+**Cost.** Each file that the two share gets two new copies. Locally the refresh takes 32 s on links of 3 Mbit/s.

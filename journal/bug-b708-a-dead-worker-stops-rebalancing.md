@@ -1,9 +1,13 @@
-# B708: a dead worker stops rebalancing
+# B708: a dead worker stopped rebalancing
 
-**This bug is open.** It was found by an independent review by a model.
+**Found by** an independent review by a model.
 
-**How it shows.** One worker dies, its files are repaired, and new workers are added. Those get far less than their share, and `status` says `settled`.
+**How it showed.** One worker died, its files were repaired, and new workers were added. Those got far less than their share, and `status` said `settled`.
 
-**The cause.** Only files with exactly two holders move, and the dead worker stays a third holder of all that it had.
+**Cause.** Only files with exactly two holders moved, and the dead worker stayed a third holder of all that it had.
 
-**The test** is `files_move_to_new_workers_while_a_dead_one_is_not_retired` in `cases_attaching.py`, which is expected to fail.
+**Fix.** A file may move if exactly two of its holders are not down, which is how repairs and trimming count.
+
+**Test.** The case `files_move_to_new_workers_while_a_dead_one_is_not_retired`.
+
+**Cost.** If the worker returns, some moves were needless.

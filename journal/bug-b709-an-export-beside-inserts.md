@@ -1,9 +1,13 @@
-# B709: an `export` fails beside a trickle of inserts
+# B709: an `export` failed beside a trickle of inserts
 
-**This bug is open.** It was found by an independent review by a model.
+**Found by** an independent review by a model.
 
-**How it shows.** An export of 9 s exits with 1 while another client inserts a row every 3 s. It says that the table was dropped or replaced.
+**How it showed.** An export of 9 s exited with 1 while another client inserted a row every 3 s. It said that the table was dropped or replaced.
 
-**The cause.** It starts over at each commit, and gives up after eight. It takes no lease, and does not reuse the files that an append keeps.
+**Cause.** It started over at each commit, and gave up after eight.
 
-**The test** is `an_export_ends_beside_inserts` in `cases_readers.py`, which is expected to fail.
+**Fix.** It keeps the files that the new version has too, by size and checksum, and leases that version. A reader's key cannot lease, and has only the first. It gives up after eight versions in a row that leave it no less to fetch.
+
+**Test.** The case `an_export_ends_beside_inserts`. No test has a reader's key beside inserts.
+
+**Cost.** An export that meets a commit logs a lease, and the version stays for up to 30 s after its end. Locally it takes 9 s beside the inserts, as it does alone.

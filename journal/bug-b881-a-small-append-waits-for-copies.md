@@ -1,11 +1,13 @@
-# B881: a small append waits while a large one makes lost copies again
+# B881: a small append waited while a large one made lost copies again
 
-**Found by** a model that tested a development build. It is open, and came with [the turns of edits](edits-take-turns.md). It costs only time.
+**Found by** a model that tested a development build. It came with [the turns of edits](edits-take-turns.md), and cost only time.
 
 **How it showed.** An append of 20 MB to a table with no partitions lost one holder of its result before its commit, on links of 1 Mbit. Locally a one-row append then took 42 s and 53 s, and ended with the large one.
-Before the change it took under a second.
 
-**Cause,** from reading `jobs/adoption.rs`. A result that is not recut enters the table by links, like the table's own files, and `has_own_copies` looks only at files that are not linked.
-So the edit holds the turn throughout the copying, which is progress.
+**Cause.** An edit took the turn once the files that were *recut* for it had had two holders. A result that is not recut was never looked at, nor was a holder that was lost later.
 
-It has no test yet.
+**Fix.** Each review asks whether any file that the edit adds needs another holder, and the edit holds no turn while one does. Those copies [outlast its rivals](copies-under-their-present-names.md).
+
+**Test.** `a_small_append_passes_one_whose_result_needs_copies_and_those_are_made_once`, in `simulator/tests/ending.rs`.
+
+**Cost.** An edit that waits in line links its own result once more.

@@ -422,3 +422,7 @@ In 841004024, its two copies of 7.3 MB cross a rack's uplink beside the fetches 
 A fix was tried in which no join is given a new task while a worker is retiring and some repair is over 5 s old. It mended five of eleven late seeds: 841004024, 829000415, 814005929, 814006824 and 826005445.
 It did not mend 541003758, 816002814, 812002219, 812002457, 814002404 or 814006933, since it leaves alone the transfers that are under way, and the other repairs.
 It was not kept, because one repair over one slow link would stop every join in the cluster for as long as it took. A full fix needs an order among the transfers of different workers that share an uplink, which the protocol does not have.
+
+## Full disks as the only other targets
+
+In `only-partners-are-cut-or-full`, a segment's copy fails once across a cut, and from then on only at full disks. Those did not count, so the segment was never joined again. While a join stands still, one failed transfer and one full target are now enough. The script failed with 29 of 40 timings before, and with 7 now, so its test is still expected to fail.

@@ -46,3 +46,6 @@ New tests, and marks of expected failure that were only removed, are left out.
 ## Since then
 
 `catalog_jobs.rs` has the checks that went with vended credentials and did not need them: a public bucket, a shared `write.data.path`, restarts within a job, and the search of all folders and logs for a secret.
+
+
+Three of the looser tests are strict again. The case of B533 demands that the job end. The simulator's worker remembers one recut, and only for the same layout. The oracle for `InputReplaced` excuses an `INSERT` only if its table has got other columns, and checks which table is named.

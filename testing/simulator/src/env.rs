@@ -20,6 +20,7 @@ pub struct Environment {
     pub now: Duration,
     pub random: StdRng,
     pub history: History,
+    pub stored_bytes: u64,
     /// The table in object storage, which only some seeds use.
     pub table: Table,
     /// The longest that an ordinary message takes.
@@ -81,6 +82,7 @@ impl Environment {
             now: Duration::ZERO,
             random: StdRng::seed_from_u64(seed),
             history: History::default(),
+            stored_bytes: 0,
             table: Table::default(),
             message_delay_max,
             epoch: Instant::now(),
@@ -144,8 +146,8 @@ impl Environment {
     }
 
     pub fn into_report(self) -> Report {
-        let Environment { violation, counts, now: simulated, trace, .. } = self;
-        Report { violation, counts, simulated, trace: trace.unwrap_or_default() }
+        let Environment { violation, counts, stored_bytes, now: simulated, trace, .. } = self;
+        Report { violation, counts, stored_bytes, simulated, trace: trace.unwrap_or_default() }
     }
 }
 

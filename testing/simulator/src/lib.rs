@@ -92,6 +92,8 @@ pub struct Report {
     /// The first promise that was broken, which ended the run.
     pub violation: Option<Violation>,
     pub counts: Counts,
+    /// What all workers have written into their stores, whether it was kept or not.
+    pub stored_bytes: u64,
     /// How far the virtual clock advanced.
     pub simulated: Duration,
     /// Empty unless it was asked for.
@@ -105,8 +107,17 @@ pub fn run(seed: u64, is_traced: bool) -> Report {
 
 /// Runs that scenario with other delays and choices for each `timing`. Timing 0 is that of [`run`].
 pub fn run_retimed(seed: u64, timing: u64) -> Report {
+    simulate(retimed(seed, timing), false)
+}
+
+/// The same with a trace.
+pub fn trace_retimed(seed: u64, timing: u64) -> Report {
+    simulate(retimed(seed, timing), true)
+}
+
+fn retimed(seed: u64, timing: u64) -> Scenario {
     let scenario = Scenario::draw(seed);
-    simulate(Scenario { seed: scenario.seed ^ timing, ..scenario }, false)
+    Scenario { seed: scenario.seed ^ timing, ..scenario }
 }
 
 /// Runs a script with each of its timing seeds, and returns the first run that breaks a promise, or

@@ -12,7 +12,9 @@ use lazyjoin_simulator::scale::{
     Night, NightOptions, Nights, Projection, Rehearsal, Rehearsed, Scenario, Setting, calibrate,
     project, rehearse,
 };
-use lazyjoin_simulator::{Bounds, check, check_refreshes, in_parallel, run, run_script, sweep};
+use lazyjoin_simulator::{
+    Bounds, check, check_refreshes, in_parallel, run_script, sweep, trace_retimed,
+};
 
 /// Runs the real leader on a virtual clock.
 #[derive(Parser)]
@@ -34,7 +36,12 @@ enum Command {
         from: u64,
     },
     /// Runs one seed, and prints all that happens in it
-    Replay { seed: u64 },
+    Replay {
+        seed: u64,
+        /// Draws other delays and choices for the same scenario
+        #[arg(long, default_value_t = 0)]
+        timing: u64,
+    },
     /// Runs a script, such as those in tests/regressions, and prints all that happens in it
     Play { script: PathBuf },
     /// Explores every state of the ledger and the commit, within bounds
@@ -90,8 +97,8 @@ fn main() -> ExitCode {
             let sweep = sweep(from..from + count, threads);
             (sweep.to_string(), sweep.violations.is_empty())
         }
-        Command::Replay { seed } => {
-            let report = run(seed, true);
+        Command::Replay { seed, timing } => {
+            let report = trace_retimed(seed, timing);
             (report.trace.join("\n"), report.violation.is_none())
         }
         Command::Play { script } => {

@@ -198,7 +198,7 @@ impl<'a> Fields<'a> {
 
     fn fault(&mut self) -> Result<InjectedFault> {
         use FaultKind::*;
-        let special = [ThreadsHung, Drain, Relabel, SlowDisk, SlowProcessors];
+        let special = [ThreadsHung, Drain, Relabel, SlowDisk, SlowProcessors, RottingDisk];
         let kinds = [&FaultKind::ALL[..], &special].concat();
         let (kind, host) = (named(self.text("kind")?, &kinds)?, self.get("worker")?);
         let other = self.optional("other")?.unwrap_or(host);

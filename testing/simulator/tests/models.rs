@@ -238,3 +238,11 @@ fn nights_by_maps_are_incremental_and_read_less_if_they_trust_recent_readings() 
     });
     assert!(trusting < reading, "{trusting:?} {reading:?}");
 }
+
+#[test]
+fn a_share_that_outgrows_its_scratch_is_projected_in_passes() {
+    let size = "--workers 4 --gigabytes 4000 --file-megabytes 4000 --mbit 100000 --cores 256";
+    let setting = Setting::parse(&format!("{size} --disk-megabytes 50000")).unwrap();
+    let projection = project(setting, &Scenario::load("calm").unwrap(), 0.5, Duration::ZERO);
+    assert!(matches!(projection.outcome, Outcome::Committed(_)), "{projection}");
+}

@@ -326,14 +326,55 @@ fn a_retirement_is_not_held_up_by_the_transfers_of_joins() {
     }
 }
 
+#[track_caller]
+fn holds_with_each_timing(seed: u64, timings: u64) {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let run =
+        |&timing: &u64| Some((timing, lazyjoin_simulator::run_retimed(seed, timing).violation?));
+    let broken = in_parallel(&Vec::from_iter(0..timings), threads, run);
+    assert_eq!(broken.into_iter().flatten().next(), None, "seed {seed}");
+}
+
+/// B491
 #[test]
 fn a_job_is_not_stuck_while_its_copies_wait_behind_those_of_an_earlier_version() {
-    for seed in [50_400_256, 50_300_352] {
-        is_known_to_fail("B491", "no progress for", seed);
+    holds_with_each_timing(50_400_256, 100);
+    holds_with_each_timing(50_300_352, 100);
+}
+
+/// B209
+#[test]
+fn a_split_whose_two_holders_are_both_slow_is_pulled_to_its_end() {
+    holds_with_each_timing(80_000_984, 16);
+}
+
+/// B921
+#[test]
+fn an_append_fails_in_time_though_the_only_holder_of_a_file_is_tried_again_and_again() {
+    holds_with_each_timing(50_400_070, 8);
+}
+
+#[test]
+fn an_append_makes_its_result_again_if_only_a_worker_that_serves_nobody_has_it() {
+    is_known_to_fail("B922", "has no two confirmed copies", 50_400_168);
+}
+
+/// U20 and U21
+#[test]
+fn the_seeds_that_hung_with_some_timings_end_with_each() {
+    for seed in [60_100_871, 60_100_585, 90_001_690] {
+        holds_with_each_timing(seed, 8);
     }
 }
 
-/// In the last, a join gives large tasks to a disk of 30 KB/s. The others were read only at their ends.
+/// U21. Both workers are lost for good between the logging of the commit and its confirmation.
+#[test]
+fn a_client_is_told_the_outcome_of_a_commit_that_has_lost_every_worker() {
+    is_known_to_fail("N4", "hangs", 600_000_297);
+}
+
+/// Each advances throughout. In the first, the slow disk is the only one of its rack, and so reads back the whole
+/// result. In the second, `even` gives it a full share. In the last, five nights take longer than any run may.
 #[test]
 fn jobs_beside_slow_disks_end_in_time() {
     is_known_to_fail("A8", "hangs beside other jobs", 60_732_907);

@@ -18,6 +18,10 @@ impl Effort {
         self.furthest = self.furthest.max(to);
         to > from && (is_new || self.repeated <= REPEATS_MAX * self.furthest)
     }
+
+    pub fn furthest(&self) -> u64 {
+        self.furthest
+    }
 }
 
 #[cfg(test)]

@@ -23,8 +23,8 @@ fn messages_change_only_with_the_protocol_version() {
         ("Piece", digest::<Piece>(), 3806102162),
         ("S3Endpoint", digest::<S3Endpoint>(), 445457909),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 3820947416),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 1703959445),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 1444395761),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 370828463),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));

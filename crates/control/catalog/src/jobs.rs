@@ -81,10 +81,13 @@ pub struct Job {
     /// then all differ from this release's.
     #[serde(default)]
     pub is_of_other_release: bool,
-    /// For how long it has stood still at its present stage, under all of its leaders.
+    /// For how long it has got no further at its present stage, under all of its leaders.
     #[serde(default)]
     pub standstill_seconds: u64,
-    /// For how long leaders that took it over have been doing the listing of its present stage again.
+    /// The furthest that any of them has got.
+    #[serde(default)]
+    pub mark: crate::Mark,
+    /// Stored snapshots have it, and nothing reads it.
     #[serde(default)]
     pub repeated_seconds: u64,
     /// Absent if an earlier release started it, and then its version gets no lineage.
@@ -136,6 +139,7 @@ impl Job {
             is_table_unasked: false,
             is_of_other_release: false,
             standstill_seconds: 0,
+            mark: Default::default(),
             repeated_seconds: 0,
             expects: None,
         }
@@ -414,15 +418,9 @@ impl Jobs {
         }
     }
 
-    pub(crate) fn note_standstill(&mut self, id: JobId, seconds: u64) {
+    pub(crate) fn note_standstill(&mut self, id: JobId, seconds: u64, mark: crate::Mark) {
         if let Some(job) = self.running.iter_mut().find(|job| job.id == id) {
-            job.standstill_seconds = seconds;
-        }
-    }
-
-    pub(crate) fn note_repeat(&mut self, id: JobId, seconds: u64) {
-        if let Some(job) = self.running.iter_mut().find(|job| job.id == id) {
-            job.repeated_seconds = seconds;
+            (job.standstill_seconds, job.mark) = (seconds, mark);
         }
     }
 

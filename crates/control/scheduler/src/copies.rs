@@ -5,6 +5,9 @@
 //! and each goes to the partner that then would be the first to have received all that is on its way
 //! to it. Every link so has about as much to come as any other, and all of them end together. Where the
 //! rule allows both copies in one rack, a scarce uplink is crossed only for want of a target inside it.
+//!
+//! No worker is ruled out while it is the best that is left. A sound target comes before one that is slow or has
+//! failed, and those before one that spoils its copies. A holder that has failed to send comes after the others.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
@@ -52,6 +55,10 @@ struct WantedCopy {
     attempt: Option<Attempt>,
     /// The targets that failed, the latest last.
     failed: Vec<WorkerId>,
+    /// The holders from which those were fetching.
+    failed_sources: Vec<WorkerId>,
+    /// Whether somebody else is making the same copy.
+    is_left_to_others: bool,
     /// The targets whose own disk failed, which says nothing against the holders.
     unable: BTreeSet<WorkerId>,
     /// A holder is turned to only once, since the target may be what is slow.
@@ -125,6 +132,31 @@ impl Copies {
         self.wants.get_mut(&id).expect("the copy is wanted").avoided = workers;
     }
 
+    /// Begins none of these copies for now, unless a retirement waits for it.
+    pub fn leave_to_others(&mut self, is_theirs: impl Fn(SegmentId) -> bool) {
+        for (&id, want) in &mut self.wants {
+            want.is_left_to_others = is_theirs(id) && !want.is_urgent;
+        }
+    }
+
+    /// Takes over those of the other's copies that are under way.
+    pub fn absorb(&mut self, other: Copies) {
+        for (id, want) in other.wants {
+            if let Some(attempt) = want.attempt.filter(|_| !self.is_wanted(id)) {
+                self.sending[attempt.from] += 1;
+                let target = &mut self.targets[attempt.to];
+                target.copies += 1;
+                target.copy_bytes += attempt.bytes_left;
+                target.advanced_at = target.advanced_at.max(other.targets[attempt.to].advanced_at);
+                self.wants.insert(id, want);
+            }
+        }
+    }
+
+    pub fn under_way(&self) -> impl Iterator<Item = SegmentId> {
+        self.attempts().map(|(id, _)| id)
+    }
+
     pub fn set_urgent(&mut self, id: SegmentId, is_urgent: bool) {
         self.wants.get_mut(&id).expect("the copy is wanted").is_urgent = is_urgent;
     }
@@ -172,14 +204,14 @@ impl Copies {
     }
 
     fn failed(&mut self, id: SegmentId, target: WorkerId, fault: &Fault, out: &mut Vec<Step>) {
-        if self.attempt(id).is_some_and(|attempt| attempt.to == target) {
+        if let Some(attempt) = self.attempt(id).filter(|attempt| attempt.to == target) {
             self.take_attempt(id);
             let want = self.wants.get_mut(&id).expect("it had an attempt");
             if matches!(fault, Fault::DiskFull | Fault::Disk(_)) {
                 want.unable.insert(target);
                 out.push(Step::BackOff(target, fault.to_string()));
             } else {
-                want.note_failure(target);
+                want.note_failure(attempt);
             }
         }
     }
@@ -189,7 +221,7 @@ impl Copies {
         if let Some((attempt, want)) = self.take_attempt(id).zip(self.wants.get_mut(&id)) {
             out.push(Step::Order(attempt.to, Order::AbandonCopy(id)));
             want.failed.retain(|&target| target != attempt.to);
-            want.note_failure(attempt.to);
+            want.note_failure(attempt);
         }
     }
 
@@ -328,8 +360,9 @@ impl Copies {
         shares: &Shares,
         out: &mut Vec<Step>,
     ) {
-        let Some(want) = self.wants.get(&id).filter(|want| want.attempt.is_none()) else { return };
-        let sources = want.holders.iter().copied().filter(|&holder| fleet.delivers(holder));
+        let is_due = |want: &&WantedCopy| want.attempt.is_none() && !want.is_left_to_others;
+        let Some(want) = self.wants.get(&id).filter(is_due) else { return };
+        let sources = want.sources(fleet);
         let speed_out = |worker| shares.speed(fleet, worker, Direction::Outbound);
         // A worker sends enough copies at once to fill its link, and to judge a slow one by.
         let flows = if want.is_urgent { RETIRING_FLOWS_PER_LINK as f64 } else { FLOWS_PER_LINK };
@@ -341,6 +374,7 @@ impl Copies {
             want.has_tried(to)
                 || fleet.unreachable_from(to).contains(&from)
                 || fleet.may_be_cut(from, to)
+                || fleet.spoils_copies(to)
                 || ((speed_in(to) < CRAWLING || fleet.is_disk_slow(to)) && !shares.are_fixed())
         };
         let partners = partners_under(&mut self.partners, want.redundancy, roster);
@@ -356,6 +390,9 @@ impl Copies {
             // Any of the last resorts may be the only one that works, so none is ruled out.
             if sound.is_empty() { last_resorts } else { partners.narrow(&want.holders, sound) }
         });
+        if candidates.iter().any(|&to| !fleet.spoils_copies(to) && !want.has_tried(to)) {
+            candidates.retain(|&to| !fleet.spoils_copies(to));
+        }
         let is_near = |&to: &WorkerId| !fleet.resources().crosses_scarce_uplink(from, to);
         if candidates.iter().any(is_near) {
             candidates.retain(is_near);
@@ -482,9 +519,12 @@ impl Copies {
     }
 
     /// Whether the segment should be joined again. While the join stands still, two failures are enough:
-    /// a small cluster may never count further, and a short stall timeout leaves no time to.
+    /// a small cluster may never count further, and a short stall timeout leaves no time to. One of them may be a
+    /// target's full disk, since those may be all the other targets that there are.
     pub(crate) fn is_given_up(&self, id: SegmentId, view: View) -> bool {
-        let keeps_failing = self.wants.get(&id).is_some_and(|want| want.failed.len() > 1);
+        let keeps_failing = self.wants.get(&id).is_some_and(|want| {
+            !want.failed.is_empty() && want.failed.len() + want.unable.len() > 1
+        });
         self.is_hopeless(id) || (keeps_failing && view.stands_still())
     }
 
@@ -519,30 +559,21 @@ impl Target {
 
 impl WantedCopy {
     fn new(stats: FileStats, redundancy: Redundancy, holders: Vec<WorkerId>) -> WantedCopy {
-        let (
-            avoided,
-            attempt,
-            failed,
-            unable,
-            has_turned,
-            is_urgent,
-            is_first,
-            only_target,
-            attached,
-        ) = Default::default();
         WantedCopy {
             stats,
             redundancy,
             holders,
-            avoided,
-            attempt,
-            failed,
-            unable,
-            has_turned,
-            is_urgent,
-            is_first,
-            only_target,
-            attached,
+            avoided: Vec::new(),
+            attempt: None,
+            failed: Vec::new(),
+            failed_sources: Vec::new(),
+            is_left_to_others: false,
+            unable: BTreeSet::new(),
+            has_turned: false,
+            is_urgent: false,
+            is_first: false,
+            only_target: None,
+            attached: None,
         }
     }
 
@@ -598,10 +629,22 @@ impl WantedCopy {
         self.failed.contains(&target) || self.unable.contains(&target)
     }
 
-    fn note_failure(&mut self, target: WorkerId) {
-        if self.failed.len() > 2 * FAILURES_MAX {
-            self.failed.remove(0);
+    fn note_failure(&mut self, Attempt { from, to, .. }: Attempt) {
+        for (workers, worker) in [(&mut self.failed, to), (&mut self.failed_sources, from)] {
+            if workers.len() > 2 * FAILURES_MAX {
+                workers.remove(0);
+            }
+            workers.push(worker);
         }
-        self.failed.push(target);
+    }
+
+    /// The holders that deliver, and have failed to send it least often.
+    fn sources(&self, fleet: &Fleet) -> Vec<WorkerId> {
+        let failures = |holder| self.failed_sources.iter().filter(|&&it| it == holder).count();
+        let mut sources =
+            Vec::from_iter(self.holders.iter().copied().filter(|&it| fleet.delivers(it)));
+        let least = sources.iter().map(|&it| failures(it)).min();
+        sources.retain(|&it| Some(failures(it)) == least);
+        sources
     }
 }

@@ -681,6 +681,10 @@ impl Schedule {
         self.join.tasks.of(worker).any(|open| !open.is_fetching() && open.phase_since <= at)
     }
 
+    pub fn awaits_copy_at(&self, worker: WorkerId) -> bool {
+        self.join.copies.attempts().any(|(_, attempt)| attempt.to == worker)
+    }
+
     /// Whether any segment is waiting for a copy.
     pub fn is_copying(&self) -> bool {
         self.join.copies.wanted().len() > 0

@@ -52,6 +52,7 @@ mod postings;
 mod process_memory;
 mod questions;
 mod quota;
+mod read_steps;
 mod reader;
 mod runs;
 mod scratch;

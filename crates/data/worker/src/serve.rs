@@ -30,6 +30,7 @@ use tokio::time::{sleep, timeout};
 use crate::folder_pool::Threads;
 use crate::inspection::inspect;
 use crate::node::{Node, Notice};
+use crate::read_steps::ReadSteps;
 use crate::reader::{CheckedReader, READ_BYTES};
 use crate::runs::Encoder;
 use crate::sieve;
@@ -301,11 +302,14 @@ impl DataConnection {
             }
         }
         let proof = self.proof(&location, stats).await?;
-        let step_bytes = if proof.is_some() { CHUNK_BYTES } else { node.budget.copy_step_bytes() };
-        let step = |reader: Option<CheckedReader>| {
+        let mut steps = match proof {
+            Some(_) => ReadSteps::of(CHUNK_BYTES),
+            None => ReadSteps::up_to(node.budget.copy_step_bytes()),
+        };
+        let step = |reader: Option<CheckedReader>, step_bytes| {
             let (shared, location, proof) = (node.clone(), location.clone(), proof.clone());
             streams(&node, &location).run(move |cancelled| {
-                let memory = shared.buffers.buffer(step_bytes);
+                let (memory, began_at) = (shared.buffers.buffer(step_bytes), Instant::now());
                 let open = || {
                     CheckedReader::open(shared, location, stats)
                         .map(|it| it.after(sent_bytes).proven_by(proof))
@@ -316,13 +320,15 @@ impl DataConnection {
                 if reader.is_at_end() && sent_bytes == 0 {
                     reader.verify(cancelled)?;
                 }
-                Ok::<_, Fault>((bytes, memory, Some(reader).filter(|reader| !reader.is_at_end())))
+                let rest = Some(reader).filter(|reader| !reader.is_at_end());
+                Ok::<_, Fault>((bytes, memory, rest, began_at.elapsed()))
             })
         };
-        let mut next = Some(step(None));
+        let mut next = Some(step(None, steps.bytes));
         while let Some(reader) = next {
-            let (bytes, _memory, rest) = self.await_disk(reader).await??;
-            next = rest.map(|reader| step(Some(reader)));
+            let (bytes, _memory, rest, took) = self.await_disk(reader).await??;
+            steps.note(took);
+            next = rest.map(|reader| step(Some(reader), steps.bytes));
             self.queue_file(bytes.into(), packer, &mut credit_bytes).await?;
         }
         Ok(())

@@ -64,17 +64,7 @@ impl Client {
     }
 
     /// Looks up a table in order to read it. A table in object storage is refused, because a client
-    /// has no credentials for the bucket.
-    pub(crate) async fn table_to_read(
-        &self,
-        name: &str,
-        stall_timeout: Duration,
-    ) -> Result<(Table, Vec<WorkerStatus>), Error> {
-        let (table, roster, _) = self.version_to_read(name, None, stall_timeout).await?;
-        Ok((table, roster))
-    }
-
-    /// The same, under a `lease` if one is given. That comes back with the version's sequence.
+    /// has no credentials for the bucket. A `lease` comes back with the version's sequence.
     pub(crate) async fn version_to_read(
         &self,
         name: &str,
@@ -105,15 +95,7 @@ impl Client {
         }
     }
 
-    pub(crate) async fn look_up_version(
-        &self,
-        name: &str,
-        version: JobId,
-    ) -> Result<TableLookup, Error> {
-        self.look_up_again(name, version, None).await
-    }
-
-    /// The same, and under a `lease` the version is still known after it has been replaced.
+    /// Under a `lease` the version is still known after it has been replaced.
     pub(crate) async fn look_up_again(
         &self,
         name: &str,

@@ -2,17 +2,19 @@
 //!
 //! An export works in rounds. Each round tries every missing file on each of its holders, and skips
 //! a worker once it has stalled. Between rounds the client asks the leader who holds the files now.
-//! If the table was replaced meanwhile, the export starts again with the new version.
+//! If the table has changed meanwhile, the export goes on with the new version, and keeps the files that both have.
+//! It leases that version if its key may, so that no later commit takes it away.
 
-use std::collections::BTreeMap;
-use std::path::Path;
+use std::collections::{BTreeMap, HashMap};
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use lazyjoin_model::{Table, TableFile, WorkerId, WorkerState};
+use lazyjoin_model::{Checksum, Table, TableFile, WorkerId, WorkerState};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::client::{Progress, WorkerStatus};
+use lazyjoin_protocol::client::{LeaseRequest, Progress, WorkerStatus};
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::TableLookup;
@@ -22,10 +24,13 @@ use crate::transfer::{
     ByteProgress, ROUND_PAUSE, Transfer, TransferError, error_at, obstacle, stall_time,
     transfers_at_once,
 };
-use crate::{Client, Error, Staging};
+use crate::{Client, Error, Staging, Timeouts};
 
-/// An export gives up if the table is replaced this many times while it is being read.
-const VERSIONS_MAX: usize = 8;
+/// It outlasts a change of leader, and is renewed so many times within its length.
+const LEASE: Duration = Duration::from_secs(30);
+const RENEWALS_PER_LEASE: u32 = 6;
+/// An export gives up once so many versions in a row have left it no less to download than an earlier one.
+const FRUITLESS_VERSIONS_MAX: usize = 8;
 /// How many unreadable files an error message names.
 const OBSTACLES_MAX: usize = 5;
 
@@ -48,16 +53,30 @@ impl Client {
         stall_timeout: Duration,
         mut on_progress: impl FnMut(&Progress),
     ) -> Result<Exported, Error> {
-        for _ in 0..VERSIONS_MAX {
+        // A lease is logged, so an export does without one for as long as it can.
+        let (mut wanted_lease, mut may_lease) = (None, true);
+        let (mut earlier, mut earlier_staging) = (Downloads::new(), None);
+        let (mut lacking_min, mut fruitless) = (u64::MAX, 0);
+        while fruitless < FRUITLESS_VERSIONS_MAX {
             let staging = Staging::beside(folder, false)?;
-            let (table, roster) = self.table_to_read(name, stall_timeout).await?;
-            let progress = ByteProgress::new(table.needed_files().map(|it| it.stats.bytes).sum());
+            let found = self.version_to_read(name, wanted_lease.take(), stall_timeout).await;
+            if matches!(found, Err(Error::Forbidden)) && std::mem::take(&mut may_lease) {
+                continue;
+            }
+            let (table, roster, lease) = found?;
+            let lacking = table.needed_files().filter(|it| !earlier.contains_key(&contents(it)));
+            let lacking_bytes = lacking.map(|it| it.stats.bytes).sum();
+            fruitless = if lacking_bytes < lacking_min { 0 } else { fruitless + 1 };
+            lacking_min = lacking_min.min(lacking_bytes);
+            let (progress, downloads) = (ByteProgress::new(lacking_bytes), Mutex::default());
             let export = Export {
                 client: self,
                 name,
+                lease: lease.as_ref(),
                 stall_timeout,
                 staging: &staging,
                 progress: &progress,
+                downloads: &downloads,
             };
             let report = async {
                 loop {
@@ -66,16 +85,33 @@ impl Client {
                 }
             };
             let version = tokio::select! {
-                version = export.fetch_all(table.clone(), roster) => version?,
+                version = export.fetch_all(table.clone(), roster, earlier) => version?,
                 never = report => never,
+                never = export.keep_lease() => match never {},
             };
             if version == Version::Whole {
+                drop(earlier_staging);
                 let exported = staging.finish(&table, None, 1).await?;
                 return staging.publish().map(|()| exported);
             }
+            earlier = downloads.into_inner().expect("not poisoned");
+            earlier_staging = Some(staging);
+            wanted_lease = may_lease.then(|| LeaseRequest {
+                table: name.into(),
+                sequence: None,
+                length: LEASE,
+                wants_files: true,
+            });
         }
         Err(Error::Withdrawn(name.to_owned()))
     }
+}
+
+/// Where the files are that have arrived whole, by their [`contents`].
+type Downloads = HashMap<(u64, Checksum), PathBuf>;
+
+fn contents(file: &TableFile) -> (u64, Checksum) {
+    (file.stats.bytes, file.stats.checksum)
 }
 
 /// How the attempt to download one version of the table ended.
@@ -89,16 +125,28 @@ enum Version {
 struct Export<'a> {
     client: &'a Client,
     name: &'a str,
+    lease: Option<&'a LeaseRequest>,
     stall_timeout: Duration,
     staging: &'a Staging,
     progress: &'a ByteProgress,
+    downloads: &'a Mutex<Downloads>,
 }
 
 impl Export<'_> {
+    async fn keep_lease(&self) -> Infallible {
+        let Some(lease) = self.lease else { return std::future::pending().await };
+        loop {
+            sleep(LEASE / RENEWALS_PER_LEASE).await;
+            let renewal = LeaseRequest { wants_files: false, ..lease.clone() };
+            self.client.lease(renewal, Timeouts::DEFAULT).await.ok();
+        }
+    }
+
     async fn fetch_all(
         &self,
         table: Table,
         mut roster: Vec<WorkerStatus>,
+        mut earlier: Downloads,
     ) -> Result<Version, Error> {
         let mut missing = Vec::from_iter(table.needed_files().cloned().enumerate());
         let columns = lazyjoin_rows::columns(&table.schema).unwrap_or_default();
@@ -113,6 +161,16 @@ impl Export<'_> {
         };
         let paths = missing.iter().map(path).collect::<Result<Vec<_>, _>>()?;
         let last_moves = Vec::from_iter(missing.iter().map(|_| LastMove::default()));
+        for (index, file) in std::mem::take(&mut missing) {
+            match earlier.remove(&contents(&file)) {
+                Some(path) => {
+                    let renamed = tokio::fs::rename(path, &paths[index]).await;
+                    renamed.map_err(Error::writing(&paths[index]))?;
+                    self.note_download(&file, &paths[index]);
+                }
+                None => missing.push((index, file)),
+            }
+        }
         let (mut progressed, mut is_leaderless) = (Instant::now(), false);
         for rounds_before in 0.. {
             let wanted = missing.len();
@@ -140,7 +198,7 @@ impl Export<'_> {
             }
 
             sleep(ROUND_PAUSE).await;
-            let lookup = self.client.look_up_version(self.name, table.job).await?;
+            let lookup = self.client.look_up_again(self.name, table.job, self.lease).await?;
             is_leaderless = matches!(lookup, TableLookup::Unknown);
             let newest = match lookup {
                 TableLookup::Known(newest, newest_roster) => {
@@ -162,6 +220,10 @@ impl Export<'_> {
             missing = failures.into_iter().map(refresh).collect();
         }
         Ok(Version::Whole)
+    }
+
+    fn note_download(&self, file: &TableFile, path: &Path) {
+        self.downloads.lock().expect("not poisoned").insert(contents(file), path.into());
     }
 
     /// Tries each holder of one file in turn. Returns `None` once the file is downloaded.
@@ -190,7 +252,10 @@ impl Export<'_> {
             let outcome = transfer.download(&file, path).await;
             round.release(worker, &outcome);
             match outcome {
-                Ok(()) => return Ok(None),
+                Ok(()) => {
+                    self.note_download(&file, path);
+                    return Ok(None);
+                }
                 Err(error) => reasons.push(error.describe_remote(&worker.address)?),
             }
         }

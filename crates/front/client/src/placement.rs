@@ -16,9 +16,11 @@ use rand::{Rng, SeedableRng};
 /// An upload is overdue after this long, and so many times the usual for its size.
 const OVERDUE_MIN: Duration = Duration::from_secs(1);
 const OVERDUE_FACTOR: f64 = 4.0;
-/// The usual is the median of the last uploads, once there are a few.
+/// The usual is the median of the last uploads, once there are a few. A load of few files may never have so many
+/// while one is held up, and so judges by fewer.
 const UPLOADS_REMEMBERED: usize = 32;
 const UPLOADS_MIN: usize = 3;
+const FILES_PER_UPLOAD_MIN: usize = 4;
 /// A worker is passed over for so many times as long as it has held up an upload.
 const REST_FACTOR: u32 = 20;
 
@@ -30,6 +32,7 @@ pub(crate) struct CopyPlacement {
     shares: BTreeMap<WorkerId, Share>,
     /// Of the last uploads that succeeded.
     seconds_per_byte: VecDeque<f64>,
+    uploads_min: usize,
     now: Duration,
     rng: StdRng,
 }
@@ -47,7 +50,12 @@ impl CopyPlacement {
         let rng = StdRng::seed_from_u64(seed);
         let partners = Partners::new(redundancy, []);
         let (up, shares, seconds_per_byte, now) = Default::default();
-        CopyPlacement { redundancy, partners, up, shares, seconds_per_byte, now, rng }
+        let uploads_min = UPLOADS_MIN;
+        CopyPlacement { redundancy, partners, up, shares, seconds_per_byte, uploads_min, now, rng }
+    }
+
+    pub fn for_files(self, count: usize) -> CopyPlacement {
+        CopyPlacement { uploads_min: (count / FILES_PER_UPLOAD_MIN).clamp(1, UPLOADS_MIN), ..self }
     }
 
     pub fn set_now(&mut self, now: Duration) {
@@ -61,7 +69,7 @@ impl CopyPlacement {
         self.up = roster;
     }
 
-    /// Chooses a worker for the next copy of a file. `first` holds the first copy, if there is one.
+    /// Chooses a worker for the next copy of a file. `first` has the other copy, or is getting it.
     /// Report the result of the upload with [`CopyPlacement::record_upload`].
     pub fn choose(&mut self, first: Option<&WorkerStatus>, bytes: u64) -> Option<WorkerStatus> {
         let mut eligible = Vec::from_iter(self.eligible(first));
@@ -109,15 +117,20 @@ impl CopyPlacement {
     ) -> bool {
         let mut recent = Vec::from_iter(self.seconds_per_byte.iter().copied());
         recent.sort_by(f64::total_cmp);
-        let is_overdue = recent.len() >= UPLOADS_MIN
+        let is_overdue = recent.len() >= self.uploads_min
             && took > OVERDUE_MIN
-            && took.as_secs_f64() > OVERDUE_FACTOR * recent[recent.len() / 2] * bytes as f64
+            && took.as_secs_f64() > OVERDUE_FACTOR * recent[(recent.len() - 1) / 2] * bytes as f64
             && self.eligible(first).any(|it| it != worker && self.trouble(it) == (0, false));
         if is_overdue {
             let share = self.shares.get_mut(&worker).expect("it was chosen");
             (share.bytes, share.rests_until) = (share.bytes - bytes, self.now + took * REST_FACTOR);
         }
         is_overdue
+    }
+
+    /// Whether an upload that has taken so long might be overdue, if only there were another to judge it by.
+    pub fn lacks_comparison(&self, took: Duration) -> bool {
+        self.uploads_min == 1 && self.seconds_per_byte.is_empty() && took > OVERDUE_MIN
     }
 
     /// Notes how long an upload took that has succeeded.

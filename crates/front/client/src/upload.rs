@@ -5,9 +5,11 @@
 
 use std::cmp::Reverse;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
+use futures::future::{maybe_done, try_join};
 use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{FileStats, Location, Redundancy, SegmentId, TableFile};
 use lazyjoin_protocol::client::{JobStatus, Progress, WorkerStatus};
@@ -24,6 +26,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A file leaves slow workers only so often, since it may be the client's own link that has slowed.
 const MOVES_MAX: u32 = 2;
 
+type Workers = Mutex<[Option<WorkerStatus>; 2]>;
+
 pub(crate) struct Upload<'a> {
     client: &'a Client,
     job: &'a JobStatus,
@@ -37,7 +41,8 @@ impl<'a> Upload<'a> {
     pub fn new(client: &'a Client, job: &'a JobStatus, files: &'a Files) -> Upload<'a> {
         let copies = if job.redundancy == Redundancy::OneCopy { 1 } else { 2 };
         let bytes: u64 = files.files.iter().map(|(_, stats)| stats.bytes).sum();
-        let placement = Mutex::new(CopyPlacement::new(job.redundancy, rand::random()));
+        let placement = CopyPlacement::new(job.redundancy, rand::random());
+        let placement = Mutex::new(placement.for_files(files.files.len()));
         let (progress, began_at) = (ByteProgress::new(copies * bytes), Instant::now());
         Upload { client, job, files, progress, placement, began_at }
     }
@@ -80,11 +85,50 @@ impl<'a> Upload<'a> {
 
     async fn store(&self, path: &Path, serial: u64, stats: FileStats) -> Result<TableFile, Error> {
         let segment = SegmentId { job: self.job.id, serial };
-        let mut holders: Vec<WorkerStatus> = Vec::new();
+        let (workers, began_at) = (Mutex::default(), Instant::now());
+        let store = |copy| self.store_copy(path, (segment, stats), &workers, copy);
+        let mut first = pin!(maybe_done(store(0)));
+        let needs_two = self.job.redundancy != Redundancy::OneCopy;
+        // Each copy is then the measure of the other.
+        let unjudged = async {
+            while !self.placement().lacks_comparison(began_at.elapsed()) {
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        tokio::select! {
+            () = &mut first => {}
+            () = unjudged, if needs_two => {}
+        }
+        let first = async {
+            first.as_mut().await;
+            first.as_mut().take_output().expect("it has ended")
+        };
+        let second = async { if needs_two { store(1).await } else { Ok(()) } };
+        try_join(first, second).await?;
+        let holders = lock(&workers).iter().flatten().map(|holder| holder.id).collect();
+        Ok(TableFile {
+            location: Location::Store(segment),
+            stats,
+            partition_values: Default::default(),
+            deletes: Vec::new(),
+            holders,
+        })
+    }
+
+    /// `workers` has those that have each `copy` of the file, or are getting it.
+    async fn store_copy(
+        &self,
+        path: &Path,
+        (segment, stats): (SegmentId, FileStats),
+        workers: &Workers,
+        copy: usize,
+    ) -> Result<(), Error> {
+        let other = || lock(workers)[1 - copy].clone();
         let (mut failures, mut moves) = (0, 0);
-        let (mut failed_at, mut last_move) = (None, LastMove::default());
-        while !self.job.redundancy.is_met(holders.iter().map(|holder| &holder.site)) {
-            let chosen = self.placement().choose(holders.first(), stats.bytes);
+        let (mut failed_at, last_move) = (None, LastMove::default());
+        loop {
+            let chosen = self.placement().choose(other().as_ref(), stats.bytes);
+            lock(workers)[copy].clone_from(&chosen);
             let obstacle = match chosen {
                 None => self.too_few_workers(),
                 Some(worker) => {
@@ -96,7 +140,16 @@ impl<'a> Upload<'a> {
                         last_move: &last_move,
                     };
                     let began_at = Instant::now();
-                    let overdue = self.until_overdue(&worker, holders.first(), stats.bytes);
+                    let overdue = async {
+                        while !self.placement().give_up_if_overdue(
+                            worker.id,
+                            other().as_ref(),
+                            stats.bytes,
+                            began_at.elapsed(),
+                        ) {
+                            sleep(RETRY_PAUSE).await;
+                        }
+                    };
                     let outcome = tokio::select! {
                         biased;
                         outcome = transfer.upload(path, segment, stats) => outcome,
@@ -109,14 +162,13 @@ impl<'a> Upload<'a> {
                     match outcome {
                         Ok(()) => {
                             self.placement().record_time(stats.bytes, began_at.elapsed());
-                            holders.push(worker);
-                            (failed_at, last_move) = Default::default();
-                            continue;
+                            return Ok(());
                         }
                         Err(error) => error.describe_remote(&worker.address)?,
                     }
                 }
             };
+            lock(workers)[copy] = None;
             failures += 1;
             let stall_timeout = self.job.request.stall_timeout;
             if last_move.or_later(*failed_at.get_or_insert_with(Instant::now)).elapsed()
@@ -125,21 +177,6 @@ impl<'a> Upload<'a> {
                 let obstacle = format!("cannot store `{}`: {obstacle}", path.display());
                 return Err(Error::stuck(stall_timeout, vec![obstacle]));
             }
-            sleep(RETRY_PAUSE).await;
-        }
-        let holders = holders.iter().map(|holder| holder.id).collect();
-        Ok(TableFile {
-            location: Location::Store(segment),
-            stats,
-            partition_values: Default::default(),
-            deletes: Vec::new(),
-            holders,
-        })
-    }
-
-    async fn until_overdue(&self, to: &WorkerStatus, first: Option<&WorkerStatus>, bytes: u64) {
-        let began_at = Instant::now();
-        while !self.placement().give_up_if_overdue(to.id, first, bytes, began_at.elapsed()) {
             sleep(RETRY_PAUSE).await;
         }
     }
@@ -153,4 +190,8 @@ impl<'a> Upload<'a> {
         placement.set_now(self.began_at.elapsed());
         placement
     }
+}
+
+fn lock(workers: &Workers) -> MutexGuard<'_, [Option<WorkerStatus>; 2]> {
+    workers.lock().expect("not poisoned")
 }

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_model::{FileStats, JobId, JobRequest, Table, Work};
+use lazyjoin_model::{FileStats, JobId, JobRequest, Schema, Table, Work};
 
 #[derive(Default)]
 pub struct Batches {
@@ -25,10 +25,11 @@ struct Contents {
     /// The job that made the table from nothing of its own.
     founder: JobId,
     jobs: BTreeSet<String>,
-    /// How many of those have changed any row, and how many have written all of them again.
+    /// How many of those have changed any row, and how many have given the table other columns.
     changes: usize,
-    rewritings: usize,
+    reshapings: usize,
     files: Vec<FileStats>,
+    schema: Schema,
 }
 
 impl Batches {
@@ -64,11 +65,11 @@ impl Batches {
 
     /// Whether the job may be refused for what others have done to its table, which may have other columns by now.
     pub(super) fn is_forestalled(&self, request: &JobRequest) -> bool {
-        let is_rewritten = |version| {
+        let is_reshaped = |version| {
             self.present(&request.into)
-                .is_some_and(|it| it.rewritings > self.versions[version].rewritings)
+                .is_some_and(|it| it.reshapings > self.versions[version].reshapings)
         };
-        !self.is_serial(request) || self.bound.get(&request.name).is_some_and(is_rewritten)
+        !self.is_serial(request) || self.bound.get(&request.name).is_some_and(is_reshaped)
     }
 
     pub(super) fn note_commit(&mut self, request: &JobRequest, table: &Table, now: Duration) {
@@ -79,13 +80,21 @@ impl Batches {
             .filter(|_| keeps_rows || self.read.contains_key(&request.name));
         let mut contents = kept.cloned().unwrap_or_else(|| {
             self.remove(&request.into, now);
-            let (jobs, changes, rewritings, files) = Default::default();
-            Contents { founder: table.job, jobs, changes, rewritings, files }
+            let (jobs, changes, reshapings, files) = Default::default();
+            Contents {
+                founder: table.job,
+                jobs,
+                changes,
+                reshapings,
+                files,
+                schema: table.schema.clone(),
+            }
         });
         contents.jobs.insert(request.name.clone());
         contents.changes += usize::from(!keeps_rows || contents.files != files);
-        contents.rewritings += usize::from(!keeps_rows);
-        self.versions.insert(table.job, Contents { files, ..contents });
+        contents.reshapings += usize::from(!keeps_rows && contents.schema != table.schema);
+        self.versions
+            .insert(table.job, Contents { files, schema: table.schema.clone(), ..contents });
         self.tables.insert(request.into.clone(), table.job);
     }
 

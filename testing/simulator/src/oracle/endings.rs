@@ -34,7 +34,9 @@ pub(super) fn check_failure(world: &mut World, job: &Job, failure: &Failure) {
             .catalog
             .kept_by(&job.request)
             .is_some_and(|it| is_attach(world, it.table.job)),
-        (Failure::InputReplaced(_), _) => history.batches.is_forestalled(&job.request),
+        (Failure::InputReplaced(table), _) => {
+            *table == job.request.into && history.batches.is_forestalled(&job.request)
+        }
         (Failure::CommitConflict { .. }, _) => world.env.table.conflicts.contains(&job.id),
         (Failure::Mismatch(_), _) => history.corruptions.get(&job.id) >= Some(&2),
         (Failure::FileChanged { file, .. }, Work::Join(_)) => {

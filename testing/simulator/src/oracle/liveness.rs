@@ -202,8 +202,12 @@ fn stuck_join(world: &World) -> Option<Violation> {
         !is_joining(job) && jobs.iter().any(|it| it.stage.is_some_and(|of| of.parent == job.id))
     };
     let stuck = jobs.iter().filter(|job| job.join.is_some() && !awaits_stage(job)).find(|job| {
-        // A refresh waits for the copies that its base lacks, each of which counts once.
+        // A refresh or an edit waits for the copies that the files of its next version lack, under their
+        // present names. Each counts once.
+        let base = world.quorum.catalog.kept_by(&job.request).map(|it| it.table.job);
+        let result = job.earlier.as_ref().and_then(|it| it.own_result());
         let own = job.refresh.iter().flat_map(|it| it.base?.ok()).chain([job.id]);
+        let own = own.chain(base).chain(result);
         let job_active_at =
             own.filter_map(|it| history.job_active_at.get(&it).copied()).max().unwrap_or_default();
         let read_at = newly_read_at(world, job);

@@ -124,6 +124,11 @@ impl Crew {
                     job.set_sources(changes.iter());
                 }
             }
+            Order::Job(id, JobOrder::Pass(pass)) if worker.0 as usize == READER => {
+                if let Some(job) = job.as_mut().filter(|job| job.descriptor.job == *id) {
+                    job.set_pass(*pass);
+                }
+            }
             Order::Ask(number, Question::Sample(wanted)) => {
                 let rows = wanted.scan.stats.rows / u64::from(wanted.scan.part.count);
                 let rows_max =

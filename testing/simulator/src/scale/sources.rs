@@ -18,6 +18,8 @@ pub struct Job {
     pub descriptor: Arc<JobDescriptor>,
     pub weights: Weights,
     pub tables: Sides<Listing>,
+    /// That for which the sources are listed.
+    pass: Span,
     /// Grows whenever a source changes.
     pub revision: u64,
     pub open_tasks_max: usize,
@@ -68,7 +70,19 @@ impl Job {
         let fitting =
             setting.budget().wanted_splits_max.div_ceil((splits.left + splits.right).into());
         let open_tasks_max = (fitting as usize).clamp(OPEN_TASKS.start, OPEN_TASKS.end);
-        Job { descriptor, weights, tables, revision: 0, open_tasks_max }
+        let pass = descriptor.extent.whole().partitions;
+        Job { descriptor, weights, tables, pass, revision: 0, open_tasks_max }
+    }
+
+    /// Another pass than before drops all sources.
+    pub fn set_pass(&mut self, pass: Span) {
+        if std::mem::replace(&mut self.pass, pass) != pass {
+            for side in Side::BOTH {
+                for split in 0..self.descriptor.extent.splits[side] {
+                    self.revision += u64::from(self.tables[side].set(split, None));
+                }
+            }
+        }
     }
 
     pub fn set_sources(&mut self, changes: impl IntoIterator<Item = Sources>) {

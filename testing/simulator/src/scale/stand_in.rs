@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use lazyjoin_budget::Budget;
 use lazyjoin_model::{
-    FileStats, JobId, LARGE_CLUSTER_WORKERS_MIN, SegmentId, Side, Sides, SplitId, SplitTotals,
-    Traffic,
+    FileStats, JobId, LARGE_CLUSTER_WORKERS_MIN, SegmentId, Side, Sides, Span, SplitId,
+    SplitTotals, Traffic,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{
@@ -43,6 +43,11 @@ pub struct StandIn {
     pace: Duration,
     beat_at: Duration,
     job: Option<JobId>,
+    /// The partitions that its scans keep, once it has been told.
+    pass: Option<Span>,
+    /// The part of each table that is in those, and the runs that it has of them.
+    kept_parts: Sides<f64>,
+    run_bytes: f64,
     may_say_hungry: bool,
     threads: Threads,
     /// What [`StandIn::demand`] has kept back from the transfers of this step.
@@ -90,6 +95,9 @@ impl StandIn {
             pace: Duration::from_millis(500),
             beat_at: Duration::ZERO,
             job: None,
+            pass: None,
+            kept_parts: Sides::from_fn(|_| 1.0),
+            run_bytes: 0.0,
             may_say_hungry: true,
             threads: Threads::new(setting.budget().workspaces),
             reserved: Cost::default(),
@@ -115,7 +123,7 @@ impl StandIn {
         self.events = joining.collect();
         let holdings = |job: &Job| RetainedJob {
             job: job.descriptor.job,
-            pass: job.descriptor.extent.whole().partitions,
+            pass: self.pass(job),
             scanned: self.scanned.values().cloned().collect(),
             tasks: self.tasks.values().copied().collect(),
         };
@@ -138,7 +146,7 @@ impl StandIn {
                 self.release(|_| true);
                 self.transfers.abandon_copies(|segment| segment.job == id);
                 self.threads.retain(|_| false);
-                (self.job, self.scanned, self.traffic) = Default::default();
+                (self.job, self.pass, self.scanned, self.traffic) = Default::default();
             }
             Order::Copy { segment, .. } if self.store.contains_key(&segment) => {
                 self.events.push(Event::Copied(segment, Ok(())));
@@ -183,8 +191,9 @@ impl StandIn {
 
     fn obey_for_job(&mut self, order: JobOrder, job: &Job) {
         match order {
-            JobOrder::Pass(pass) => {
-                assert_eq!(pass, job.descriptor.extent.whole().partitions, "scratch is ample");
+            JobOrder::Pass(pass) if pass != self.pass(job) => {
+                self.threads.retain(|work| matches!(work, Work::Join(..)));
+                (self.pass, self.scanned, self.run_bytes) = (Some(pass), BTreeMap::new(), 0.0);
             }
             JobOrder::Scan(scan) => self.scan(&scan, job),
             JobOrder::Task(task) if !self.tasks.contains_key(&task.id) => {
@@ -200,6 +209,10 @@ impl StandIn {
             JobOrder::Release(task) => self.release(|id| id == task),
             _ => {}
         }
+    }
+
+    fn pass(&self, job: &Job) -> Span {
+        self.pass.unwrap_or(job.descriptor.extent.whole().partitions)
     }
 
     fn release(&mut self, doomed: impl Fn(SegmentId) -> bool) {
@@ -235,11 +248,11 @@ impl StandIn {
     }
 
     fn scan(&mut self, scan: &Scan, job: &Job) {
-        let (split, pass) = (scan.split, job.descriptor.extent.whole().partitions);
+        let (split, pass) = (scan.split, self.pass(job));
         let bytes = scan.stats.bytes as f64 / f64::from(scan.part.count);
         let run_bytes = |part: f64| (bytes * RUN_RATIO * part) as u64;
         let heavy = job.weights.heavy(bytes / ROW_BYTES[BIG]).filter(|_| split.side == BIG);
-        let shipped = job.row_checksum(pass, 1);
+        let shipped = job.row_checksum(job.descriptor.extent.whole().partitions, 1);
         let scanned = Scanned {
             split,
             pass,
@@ -258,11 +271,13 @@ impl StandIn {
             heavy: heavy.map(|(partition, part)| (partition, run_bytes(part))).collect(),
         };
         let bytes = if self.scanned.contains_key(&split) { 0.0 } else { bytes };
+        self.kept_parts[split.side] = self.pass.map_or(1.0, |it| job.weights.part(split.side, it));
+        let kept_ratio = RUN_RATIO * self.kept_parts[split.side];
         // An object is downloaded to scratch, and read from there.
         let download_bytes = if self.setting.s3 { bytes } else { 0.0 };
         let cost = Cost {
             processors: self.setting.cpu_seconds_for(bytes, SCAN_PART),
-            disk: self.setting.disk_seconds_for(download_bytes + bytes * (1.0 + RUN_RATIO)),
+            disk: self.setting.disk_seconds_for(download_bytes + bytes * (1.0 + kept_ratio)),
         };
         self.threads.push(threads::Computation { work: Work::Scan(scanned), download_bytes, cost });
     }
@@ -461,12 +476,13 @@ impl StandIn {
 
     fn finish_scan(&mut self, scanned: Scanned) {
         if self.scanned.insert(scanned.split, scanned.clone()).is_none() {
-            let bytes = scanned.run_bytes as f64;
-            self.used.read_bytes += bytes / RUN_RATIO;
+            let bytes = scanned.run_bytes as f64 * self.kept_parts[scanned.split.side];
+            self.used.read_bytes += scanned.run_bytes as f64 / RUN_RATIO;
             self.used.written_bytes += bytes;
-            self.used.run_bytes += bytes;
-            let is_full = self.used.run_bytes > self.budget.runs.memory_bytes as f64;
-            self.traffic.spilled_bytes += if is_full { scanned.run_bytes } else { 0 };
+            self.run_bytes += bytes;
+            self.used.run_bytes = self.used.run_bytes.max(self.run_bytes);
+            let is_full = self.run_bytes > self.budget.runs.memory_bytes as f64;
+            self.traffic.spilled_bytes += if is_full { bytes as u64 } else { 0 };
         }
         self.events.extend(self.job.map(|job| Event::Job(job, JobEvent::Scanned(scanned))));
     }

@@ -1,7 +1,7 @@
 //! What a simulated worker's process knows about the files on its disk. It is lost when the process
 //! dies, while the files stay.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use lazyjoin_model::{Checksum, DeletionVector, FileStats, JobId, Location, SegmentId, TableFile};
@@ -16,6 +16,9 @@ use crate::env::Environment;
 use crate::host::Hardware;
 use crate::inputs::SeenLandmarks;
 
+/// A real worker remembers some thousands of files. Results here are as much smaller.
+const PAST_RECUTS_MAX: usize = 1;
+
 #[derive(Default)]
 pub struct Store {
     /// The segments that this incarnation has written or read in full, and confirms without reading
@@ -29,8 +32,8 @@ pub struct Store {
     pub lost: Vec<SegmentId>,
     /// The same for the user's own files.
     pub differing: Vec<(String, Checksum)>,
-    /// What each job has had made of these segments.
-    past_recuts: BTreeMap<(JobId, Vec<SegmentId>), TableFile>,
+    /// The latest recuts, with what it made of each.
+    past_recuts: VecDeque<(Recut, TableFile)>,
 }
 
 impl Store {
@@ -47,6 +50,7 @@ impl Store {
             (file.is_damaged, file.was_never_sound) = (true, true);
             env.count("path: a file rotted at its sync".into());
         }
+        env.stored_bytes += if file.is_synced { 0 } else { file.content.stats.bytes };
         file.is_synced = true;
         self.confirmed.insert(id);
         Ok(())
@@ -108,12 +112,13 @@ impl Store {
     /// Modelled files have no partitions, so all segments become one file.
     pub fn recut(
         &mut self,
-        Recut { segments, first, .. }: &Recut,
+        task: &Recut,
         hardware: &mut Hardware,
         env: &mut Environment,
     ) -> Result<TableFile, Fault> {
-        let task = (first.job, Vec::from_iter(segments.iter().map(|it| it.0)));
-        let past = self.past_recuts.get(&task);
+        let Recut { segments, first, .. } = task;
+        let task = Recut { first: SegmentId { serial: 0, ..*first }, ..task.clone() };
+        let past = self.past_recuts.iter().find(|it| it.0 == task).map(|it| &it.1);
         if let Some(file) = past.filter(|it| hardware.disk.file(&it.location).is_some()) {
             return Ok(file.clone());
         }
@@ -128,7 +133,8 @@ impl Store {
             .recut_from
             .insert(stats.checksum, segments.iter().map(|it| it.1.checksum).collect());
         let file = self.write(*first, stats, hardware, env)?;
-        self.past_recuts.insert(task, file.clone());
+        self.past_recuts.push_front((task, file.clone()));
+        self.past_recuts.truncate(PAST_RECUTS_MAX);
         Ok(file)
     }
 

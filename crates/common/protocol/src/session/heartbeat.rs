@@ -61,6 +61,12 @@ pub struct Heartbeat {
     pub capacity: Option<Box<Capacity>>,
 }
 
+impl Heartbeat {
+    pub fn is_receiving(&self) -> bool {
+        self.flows.iter().any(|it| it.bytes > 0)
+    }
+}
+
 /// How much of a task's input, or of a copy, has arrived.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Arrival {

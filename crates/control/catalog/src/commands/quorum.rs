@@ -6,8 +6,8 @@ use lazyjoin_model::{
 use serde::{Deserialize, Serialize};
 
 use super::{Subject, Witnessing};
-use crate::Catalog;
 use crate::unconfirmed::Unconfirmed;
+use crate::{Catalog, Mark};
 
 /// More than a cluster has workers.
 const STRAYS_MAX: usize = 4096;
@@ -38,9 +38,14 @@ pub enum QuorumCommand {
     DoubtWitness(WorkerId),
     /// The nodes now speak this version of the protocol. See [`Job::is_of_other_release`](crate::Job).
     BeginProtocol(u16),
-    /// The job has stood still for so long, which the next leader is to know.
-    StandStill { job: JobId, seconds: u64 },
-    /// The same for [`Job::repeated_seconds`](crate::Job).
+    /// The job has not got beyond this mark for so long, which the next leader is to know.
+    StandStill {
+        job: JobId,
+        seconds: u64,
+        #[serde(default)]
+        mark: Mark,
+    },
+    /// Stored logs have it. It changes nothing.
     Repeat { job: JobId, seconds: u64 },
     /// As [`QuorumCommand::Witnessed`], but too few of those workers had room to record the failures.
     WitnessedWithoutFailures(u64),
@@ -98,8 +103,8 @@ impl Catalog {
             AwaitClient(job) => self.jobs.await_client(job, true),
             Claim(job) => self.jobs.await_client(job, false),
             DoubtWitness(worker) => self.moves.note(worker),
-            StandStill { job, seconds } => self.jobs.note_standstill(job, seconds),
-            Repeat { job, seconds } => self.jobs.note_repeat(job, seconds),
+            StandStill { job, seconds, mark } => self.jobs.note_standstill(job, seconds, mark),
+            Repeat { .. } => {}
             HandOver => self.jobs.count_handover(),
             ChangeMembership(membership) => {
                 if self.membership.as_ref().map_or(0, |last| last.version) < membership.version {

@@ -28,6 +28,8 @@ pub(crate) struct Outbox {
     /// The workers that a job has told to abandon a copy of this committed version's files. It may land all
     /// the same, so maintenance sweeps there.
     pub abandoned_copies: Vec<(JobId, WorkerId)>,
+    /// The repairs that are under way. A job that wants the same copy waits for it.
+    pub repairing: BTreeSet<SegmentId>,
     /// The workers whose stores maintenance has searched since a recovery last restored a table. The catalog
     /// knows every copy that they had.
     pub searched_stores: BTreeSet<WorkerId>,

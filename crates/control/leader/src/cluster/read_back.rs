@@ -334,10 +334,12 @@ impl ReadBack {
         self.holders.get(&holder).map_or(Duration::ZERO, |it| it.last_wait)
     }
 
-    /// How old its rate is, as a part of the time for which that is kept, if it has been measured `since`.
+    /// How old its rate is, as a part of the time for which that is worth keeping, if it has been measured
+    /// `since`. A disk that has taken long to measure is not to spend its time on that.
     pub fn rate_age(&self, holder: WorkerId, since: Duration) -> Option<f64> {
         let pace = self.holders.get(&holder)?.pace.filter(|it| it.measured_at >= since)?;
-        Some(pace.part_aged(self.now))
+        let uncapped = (self.now - pace.measured_at).as_secs_f64() / (RATE_KEPT_FOR * pace.seconds);
+        Some(pace.part_aged(self.now).min(uncapped))
     }
 
     /// Whether the holder reads far more slowly than its peers.

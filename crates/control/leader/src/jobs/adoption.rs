@@ -3,7 +3,7 @@
 //!
 //! The files belong to versions that the job pins: the table's last one, and the stages' results. Each
 //! holder makes hard links, so no version shares a name with another, and any tombstone stays safe. If a
-//! holder is down, failing or silent, the file is copied from one that has linked it.
+//! holder is down, failing or silent, the file is copied under its old name, and the new holder links it.
 //!
 //! The same goes for a holder that is retiring. The copies that its retirement makes are of the old names,
 //! and are abandoned at the commit, so frequent refreshes would otherwise keep it for ever.
@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, Job, JobCommand, Tables};
+use lazyjoin_catalog::{Catalog, Job, JobCommand, Mark, Tables};
 use lazyjoin_model::{
     Deletes, JobId, Location, Record, Redundancy, Schema, SegmentId, Summary, Table, TableFile,
     WorkerId,
@@ -23,10 +23,9 @@ use lazyjoin_protocol::session::{Answer, Heartbeat, Link, Question};
 use rand::Rng;
 
 use super::editing::Editing;
-use super::recopying::{EndedCopy, Recopying};
+use super::recopying::Recopying;
 use super::refresh::{has_given_up, may_start_over, start_over};
-use super::rescues::Stranded;
-use super::securing::{Securing, Standing};
+use super::securing::{Origin, Securing, Standing};
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::read_back::REPLACE_AFTER;
 use crate::cluster::views::{Director, Observer};
@@ -49,18 +48,14 @@ pub(crate) struct Adoption {
     holders: BTreeMap<WorkerId, Holder>,
     /// It knows the files by their new names, and a holder once that has made its link.
     pub securing: Securing,
-    /// The copies under the old names that were on their way when the stages ended.
-    earlier_copies: Recopying,
-    /// Those under the old names, of an edit's files that no holder can link.
-    rescues: Recopying,
     /// Set once the workers that stay have turned out unable to take the files of those that retire.
     relies_on_retiring: bool,
     /// For an edit, two holders that meet this link a file, and no more. Trimming waits until no job reads a
     /// table, so frequent edits would otherwise hand third copies on for ever.
     pair_rule: Option<Redundancy>,
-    /// Since when an edit has lacked some file, which it cannot make again.
-    lacks_file_since: Option<Duration>,
-    /// Set once the files that were written for an edit have had their copies.
+    /// A file that an edit lacks and cannot make again, and since when it has lacked one.
+    lacked_file: Option<(SegmentId, Duration)>,
+    /// Whether, at the last review, no file of an edit's own result needed another holder.
     has_own_copies: bool,
     /// Set once a refresh has lost a file and must start over.
     pub is_abandoned: bool,
@@ -74,10 +69,18 @@ pub(super) enum Author {
     Refresh(Box<Record>),
     Edit {
         editing: Box<Editing>,
-        /// If not, the table has only the files that were written for it, and is not committed.
+        /// If not, the table has only the files that it adds, and is not committed.
         is_in_turn: bool,
         may_recut_again: bool,
     },
+}
+
+/// What outlasts one try of an edit.
+#[derive(Default)]
+pub(super) struct Remains {
+    pub copies: Recopying,
+    /// The holders that were failing to link.
+    pub failing: BTreeSet<WorkerId>,
 }
 
 #[derive(Default)]
@@ -99,33 +102,23 @@ impl Holder {
 }
 
 /// Chooses the holders that give a file its new name.
-struct Linkers<'a> {
-    holders: &'a BTreeMap<WorkerId, Holder>,
+struct Linkers {
+    /// The workers that are expected to link a file and to confirm it.
+    able: BTreeSet<WorkerId>,
     /// If not, one that is retiring is chosen only where no other is expected to link.
     takes_retiring: bool,
     pair_rule: Option<Redundancy>,
 }
 
-impl<'a> Linkers<'a> {
-    fn new(
-        holders: &'a BTreeMap<WorkerId, Holder>,
-        takes_retiring: bool,
-        pair_rule: Option<Redundancy>,
-    ) -> Linkers<'a> {
-        Linkers { holders, takes_retiring, pair_rule: pair_rule.filter(|_| !takes_retiring) }
-    }
-
+impl Linkers {
     fn of(&self, link: &Link, cluster: Observer) -> Vec<WorkerId> {
         let mut holders = source(link.from, cluster.catalog().tables()).holders.clone();
         let stays = |holder| cluster.catalog().roster().stays(holder);
-        if !self.takes_retiring
-            && holders.iter().any(|&it| stays(it) && self.is_expected(it, cluster))
-        {
+        if !self.takes_retiring && holders.iter().any(|&it| stays(it) && self.able.contains(&it)) {
             holders.retain(|&it| stays(it));
         }
         if let Some(rule) = self.pair_rule.filter(|_| holders.len() > 2) {
-            let is_quick =
-                |it| self.is_expected(it, cluster) && !cluster.outbox.read_back.is_slow(it);
+            let is_quick = |it| self.able.contains(&it) && !cluster.outbox.read_back.is_slow(it);
             let is_enough = |&it: &[WorkerId; 2]| {
                 it.into_iter().all(is_quick) && cluster.catalog().roster().spreads(rule, it)
             };
@@ -133,12 +126,6 @@ impl<'a> Linkers<'a> {
             return pair.map_or(holders, Vec::from);
         }
         holders
-    }
-
-    fn is_expected(&self, holder: WorkerId, Observer { fleet, .. }: Observer) -> bool {
-        fleet.is_live(holder)
-            && !fleet.is_disk_stalled(holder)
-            && self.holders.get(&holder).is_none_or(|it| it.is_expected_to_link(fleet.now()))
     }
 }
 
@@ -194,8 +181,7 @@ impl Adoption {
         securing.follow(&table);
         let rule = Attainable::now(cluster.observer()).demanded(securing.rule);
         let pair_rule = matches!(author, Author::Edit { .. }).then_some(rule);
-        let (holders, earlier_copies, relies_on_retiring, is_abandoned) = Default::default();
-        let has_own_copies = has_own_copies(&table, &links, &securing, cluster.observer());
+        let (holders, relies_on_retiring, has_own_copies, is_abandoned) = Default::default();
         Adoption {
             table,
             author,
@@ -203,15 +189,17 @@ impl Adoption {
             links,
             holders,
             securing,
-            earlier_copies,
-            rescues: Recopying::default(),
             relies_on_retiring,
             pair_rule,
-            lacks_file_since: None,
+            lacked_file: None,
             has_own_copies,
             is_abandoned,
             shunned: None,
         }
+    }
+
+    pub(super) fn has_own_copies(&self) -> bool {
+        self.has_own_copies
     }
 
     /// Whether it is an edit that needs nothing but its turn.
@@ -219,10 +207,22 @@ impl Adoption {
         matches!(self.author, Author::Edit { is_in_turn: false, .. }) && self.has_own_copies
     }
 
-    pub(super) fn holds_turn(&self, catalog: &Catalog) -> bool {
+    /// Whether it is an edit that a rival's commit would set back, and that is on its way to its own.
+    pub(super) fn holds_turn(&self, cluster: Observer) -> bool {
         matches!(self.author, Author::Edit { is_in_turn: true, .. })
             && self.has_own_copies
-            && !self.is_overtaken(catalog)
+            && !self.is_overtaken(cluster.catalog())
+            && !self.securing.is_blocked()
+            && !self.securing.timer.is_stalling(cluster.fleet.now())
+    }
+
+    /// Adds its own work to the `mark`. To wait in line is none.
+    pub(super) fn mark(&self, mark: Mark) -> Option<Mark> {
+        let mark = match &self.author {
+            Author::Edit { editing, .. } => editing.errands.mark(mark),
+            Author::Refresh(_) => mark,
+        };
+        (!self.awaits_turn()).then(|| self.securing.mark(mark))
     }
 
     /// Whether it is an edit that links the files of a version which another job has replaced.
@@ -230,28 +230,38 @@ impl Adoption {
         matches!(&self.author, Author::Edit { editing, is_in_turn: true, .. } if editing.is_outdated(catalog))
     }
 
-    /// What an edit keeps for its next try: its files with their holders, and the copies that are wanted.
-    pub(super) fn into_editing(mut self, cluster: &mut Director) -> (Option<Editing>, Recopying) {
-        self.earlier_copies.wind_down(|_| false, cluster);
-        self.rescues.wind_down(|_| false, cluster);
-        let Author::Edit { mut editing, .. } = self.author else {
-            return (None, self.securing.into_copies());
+    /// What an edit keeps for its next try: its files with their holders, and what else it has learnt and begun.
+    pub(super) fn into_editing(self, now: Duration) -> (Option<Editing>, Remains) {
+        let editing = match self.author {
+            Author::Edit { mut editing, .. } => {
+                editing.set_holders(|it| self.securing.holders(it).to_vec());
+                Some(*editing)
+            }
+            Author::Refresh(_) => None,
         };
-        editing.set_holders(|it| self.securing.holders(it).to_vec());
-        (Some(*editing), self.securing.into_copies())
+        let failing = self.holders.into_iter().filter(|(_, it)| !it.is_expected_to_link(now));
+        let failing = failing.map(|(worker, _)| worker).collect();
+        (editing, Remains { copies: self.securing.into_copies(), failing })
     }
 
-    /// Lets those of the copies end that are under way. Their targets then link them like any holder.
-    pub(super) fn await_copies(&mut self, copies: Recopying, cluster: &mut Director) {
-        let adopted = BTreeSet::from_iter(self.links.values().map(|link| link.from));
-        self.earlier_copies = copies;
-        self.earlier_copies.wind_down(|it| adopted.contains(&it), cluster);
+    /// These workers are not counted on until they have made a link.
+    pub(super) fn doubting(mut self, workers: BTreeSet<WorkerId>) -> Adoption {
+        let doubted = || Holder { failed_at: Some(Duration::ZERO), ..Holder::default() };
+        self.holders.extend(workers.into_iter().map(|it| (it, doubted())));
+        self
     }
 
-    pub fn copied(&mut self, copy: &EndedCopy, cluster: &mut Director) {
-        self.earlier_copies.ended(copy, cluster);
-        self.rescues.ended(copy, cluster);
-        self.securing.copied(copy, cluster);
+    fn linkers(&self, cluster: Observer) -> Linkers {
+        let is_able = |&it: &WorkerId| {
+            self.securing.is_able(it, cluster)
+                && self
+                    .holders
+                    .get(&it)
+                    .is_none_or(|it| it.is_expected_to_link(cluster.fleet.now()))
+        };
+        let (able, takes_retiring) =
+            (cluster.fleet.live().filter(is_able).collect(), self.relies_on_retiring);
+        Linkers { able, takes_retiring, pair_rule: self.pair_rule.filter(|_| !takes_retiring) }
     }
 
     /// Commits if every file has enough confirmed copies, and otherwise asks for the missing links.
@@ -264,33 +274,35 @@ impl Adoption {
             if self.shunned.is_some() || self.is_overtaken(cluster.catalog()) {
                 return;
             }
-            self.has_own_copies = self.has_own_copies
-                || has_own_copies(&self.table, &self.links, &self.securing, cluster.observer());
             // Copies of the other files may go on being made, but are no progress without this one.
             let (missing, now) = (self.unavailable_file(cluster.observer()), cluster.fleet.now());
-            self.lacks_file_since = missing.map(|_| self.lacks_file_since.unwrap_or(now));
-            if let Some((name, since)) = missing.zip(self.lacks_file_since)
+            self.lacked_file = missing.map(|name| (name, self.lacked_file.map_or(now, |it| it.1)));
+            if let Some((name, since)) = self.lacked_file
                 && now - since > job.request.stall_timeout
             {
                 return self.give_up(name, cluster);
             }
-            self.rescue(cluster);
         } else if may_start_over(job) && self.has_lost_file(job, cluster.observer()) {
             self.is_abandoned = true;
             return start_over(job.id, &mut cluster.decider());
         }
         self.relies_on_retiring |= self.securing.timer.is_half_spent(cluster.fleet.now())
             || !Attainable::now(cluster.observer()).allows(rule);
-        self.earlier_copies.wind_down(|_| true, cluster);
-        let linkers = Linkers::new(&self.holders, self.relies_on_retiring, self.pair_rule);
-        let promised = |name, cluster: Observer| {
-            let Some(link) = self.links.get(&name) else { return Vec::new() };
-            let mut holders = linkers.of(link, cluster);
-            holders.extend(self.earlier_copies.copies.target(link.from));
-            holders.retain(|&it| linkers.is_expected(it, cluster));
-            holders
+        let linkers = self.linkers(cluster.observer());
+        let origin = |name, cluster: Observer| {
+            let link = self.links.get(&name)?;
+            let mut promised = linkers.of(link, cluster);
+            promised.retain(|it| linkers.able.contains(it));
+            let holders = source(link.from, cluster.catalog().tables()).holders.clone();
+            Some(Origin { name: link.from, holders, promised })
         };
-        match self.securing.review(promised, cluster) {
+        let standing = self.securing.review(origin, cluster);
+        if let Author::Edit { editing, .. } = &self.author {
+            let is_kept =
+                |it| self.links.get(&it).is_some_and(|it| Some(it.from.job) == editing.base);
+            self.has_own_copies = self.securing.lacking().all(is_kept);
+        }
+        match standing {
             // Whoever has the turn is advancing, or this would have it too.
             Standing::Secured(_) if self.awaits_turn() => {
                 self.securing.timer.advance(cluster.fleet.now())
@@ -329,24 +341,12 @@ impl Adoption {
             && !self.securing.timer.is_stalling(cluster.fleet.now())
     }
 
-    fn rescue(&mut self, cluster: &mut Director) {
-        let failing = self.holders.iter().filter(|(_, it)| it.failed_at.is_some());
-        let failing = BTreeSet::from_iter(failing.map(|(&worker, _)| worker));
-        let is_linked = |link: &Link| {
-            self.securing.holders(link.to).iter().any(|&it| cluster.fleet.delivers(it))
-        };
-        let unlinked = self.links.values().filter(|it| !is_linked(it));
-        let files = unlinked.map(|it| source(it.from, cluster.catalog().tables()));
-        let stranded = Stranded::among(files, &failing, cluster.observer());
-        stranded.rescue(&mut self.rescues, &failing, cluster);
-    }
-
     fn has_lost_file(&self, job: &Job, cluster: Observer) -> bool {
         let delivers = |&holder: &WorkerId| cluster.fleet.delivers(holder);
         let is_unheld = |link: &&Link| !self.securing.holders(link.to).iter().any(delivers);
         let has_expired = self.securing.timer.has_expired(cluster.fleet.now());
         let is_given_up = has_given_up(job, has_expired, cluster);
-        // A file is copied only from a holder that has linked it, so one that none can link is as good as lost.
+        // A file that no holder can link has had a whole stall timeout to be copied to one that can.
         let cannot_link = |holder: &WorkerId| {
             !delivers(holder) || self.holders.get(holder).is_some_and(|it| it.failed_at.is_some())
         };
@@ -385,7 +385,14 @@ impl Adoption {
             let old = &source(link.from, cluster.catalog().tables()).holders;
             !self.securing.holders(link.to).iter().chain(old).any(delivers)
         };
-        self.links.values().find(is_unavailable).map(|link| link.to)
+        // The verdict that a holder serves nobody lapses now and then, so that it is tried again.
+        let is_still_unsent = |&name: &SegmentId| {
+            let old = &source(self.links[&name].from, cluster.catalog().tables()).holders;
+            self.securing.lacking().any(|it| it == name)
+                && !old.iter().any(|&it| cluster.fleet.has_sent_lately(it))
+        };
+        let lacked = self.lacked_file.map(|it| it.0).filter(is_still_unsent);
+        lacked.or_else(|| self.links.values().find(is_unavailable).map(|link| link.to))
     }
 
     /// The only holders of files that are quicker to write again than to wait for.
@@ -404,7 +411,7 @@ impl Adoption {
     fn ask_for_links(&mut self, cluster: &mut Director) {
         let (topic, now, mut due) =
             (self.topic(), cluster.fleet.now(), BTreeMap::<_, Vec<_>>::new());
-        let linkers = Linkers::new(&self.holders, self.relies_on_retiring, self.pair_rule);
+        let linkers = self.linkers(cluster.observer());
         for link in self.links.values() {
             let linked = self.securing.holders(link.to);
             let holders = linkers.of(link, cluster.observer()).into_iter();
@@ -451,11 +458,6 @@ impl Adoption {
 
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: Observer) {
         self.securing.hear(worker, heartbeat, cluster);
-        for copies in [&mut self.earlier_copies, &mut self.rescues] {
-            if copies.hear(worker, heartbeat, cluster.fleet.now()) {
-                self.securing.timer.advance(cluster.fleet.now());
-            }
-        }
         let is_ours = |&number: &u64| cluster.outbox.topic(worker, number) == Some(&self.topic());
         if heartbeat.advancing_questions.iter().any(is_ours) {
             let holder = self.holders.entry(worker).or_default();
@@ -474,21 +476,7 @@ impl Adoption {
         let holder = self.holders.entry(worker).or_default();
         *holder = Holder { setbacks: holder.setbacks + 1, ..Holder::default() };
         self.securing.end_session(worker);
-        self.earlier_copies.copies.forget(worker);
-        self.rescues.copies.forget(worker);
     }
-}
-
-/// Whether each file that is not linked is said to be on enough workers.
-fn has_own_copies(
-    table: &Table,
-    links: &BTreeMap<SegmentId, Link>,
-    securing: &Securing,
-    cluster: Observer,
-) -> bool {
-    let (roster, names) = (cluster.catalog().roster(), table.all_files().map(|it| &it.location));
-    let mut own = names.filter_map(Location::segment).filter(|it| !links.contains_key(it));
-    own.all(|it| roster.spreads(securing.rule, securing.holders(it).iter().copied()))
 }
 
 fn source(segment: SegmentId, tables: &Tables) -> &TableFile {

@@ -55,6 +55,12 @@ impl Answering {
         }
     }
 
+    /// How far the job's questions have got, each in its furthest attempt.
+    pub fn steps(&self, job: JobId) -> u64 {
+        let own = self.efforts.iter().filter(|(key, _)| key.0 == job);
+        own.map(|(_, effort)| effort.furthest()).fold(0, u64::saturating_add)
+    }
+
     pub fn retain(&mut self, is_running: impl Fn(JobId) -> bool) {
         self.efforts.retain(|&(job, ..), _| is_running(job));
         self.excuses.retain(|&(job, _), _| is_running(job));

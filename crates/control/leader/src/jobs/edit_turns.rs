@@ -6,8 +6,8 @@
 //! ```
 //!
 //! The files that were written for an edit, and their copies, outlast a rival's commit. Only its links to the
-//! table's files do not, so edits make those in turn, the oldest first. An edit holds up others only once its own
-//! files have their copies, and only while it advances. Turns save work: the catalog alone orders the commits.
+//! table's files do not, so edits make those in turn, the oldest first. An edit holds up others only while its own
+//! files have their copies, it advances, and it lacks no copy that has nowhere to go. Turns save work: the catalog alone orders the commits.
 
 use std::collections::BTreeMap;
 
@@ -15,11 +15,10 @@ use lazyjoin_catalog::{Catalog, Job};
 use lazyjoin_model::JobId;
 use rand::Rng;
 
-use super::adoption::{Adoption, Author};
+use super::adoption::{Adoption, Author, Remains};
 use super::editing::Editing;
 use super::keeping::Keeping;
 use super::leftovers::Leftovers;
-use super::recopying::Recopying;
 use super::runner::Runner;
 use super::securing::Securing;
 use crate::cluster::outbox::Topic;
@@ -58,15 +57,10 @@ impl Edits<'_> {
         let is_rival = |it: &&Job| {
             it.id != id && it.request.into == job.request.into && it.request.mode().keeps_rows()
         };
-        let holders = catalog.jobs().all_running().iter().filter(is_rival).filter_map(|rival| {
-            let Runner::Adoption(it) = self.runners.get(&rival.id)? else { return None };
-            it.holds_turn(catalog).then_some((rival.id, it.securing.timer))
-        });
-        let holders = Vec::from_iter(holders);
+        let holds_turn = |rival: &&Job| matches!(self.runners.get(&rival.id), Some(Runner::Adoption(it)) if it.holds_turn(cluster));
+        let mut holders = catalog.jobs().all_running().iter().filter(is_rival).filter(holds_turn);
         let is_first_try = |it| self.keepings.get(&it).is_none_or(|it| it.overtakings.count == 0);
-        holders.is_empty()
-            || holders.iter().any(|(_, timer)| timer.is_stalling(cluster.fleet.now()))
-            || (reads_its_table(job, catalog) && holders.iter().all(|it| is_first_try(it.0)))
+        holders.all(|it| reads_its_table(job, catalog) && is_first_try(it.id))
     }
 
     /// Returns the edit's next runner, unless it has failed.
@@ -85,18 +79,20 @@ impl Edits<'_> {
         if job.awaits_earlier() {
             return Some(Runner::Staging);
         }
-        let (mut copies, mut is_overtaken, mut has_waited) = (Recopying::default(), false, false);
+        let (mut remains, mut is_overtaken, mut has_own_copies) =
+            (Remains::default(), false, false);
         let earlier = match self.runners.insert(id, Runner::Queued) {
             Some(Runner::Editing(it)) => Some(*it),
             Some(Runner::Adoption(mut it)) => {
                 cluster.outbox.cancel_questions(|it| matches!(it, Topic::Job(of, _) if *of == id));
-                (is_overtaken, has_waited) = (it.is_overtaken(cluster.catalog()), it.awaits_turn());
+                (is_overtaken, has_own_copies) =
+                    (it.is_overtaken(cluster.catalog()), it.has_own_copies());
                 let shunned = it.shunned.take();
                 if shunned.is_none() {
                     timer = it.securing.timer;
                 }
                 let editing;
-                (editing, copies) = it.into_editing(cluster);
+                (editing, remains) = it.into_editing(now);
                 keeping.losses += u32::from(shunned.is_some());
                 keeping.shunned.extend(shunned.iter().flatten());
                 editing.filter(|_| shunned.is_none())
@@ -121,26 +117,24 @@ impl Edits<'_> {
             timer.give_up(vec![obstacle.into()], &mut cluster.proposer());
             return None;
         }
-        let written = editing.written();
-        copies.wind_down(|it| written.contains_key(&it), cluster);
+        let Remains { mut copies, failing } = remains;
         if !editing.is_done() {
+            copies.retain(|_| false, cluster);
             editing.errands.shunned.clone_from(&keeping.shunned);
             return Some(Runner::Editing(editing.into()));
         }
-        let is_in_turn =
-            is_turn_free && (has_waited || written.is_empty() || keeping.overtakings.count == 0);
+        let is_in_turn = is_turn_free && (has_own_copies || keeping.overtakings.count == 0);
         let finished = editing.finish(cluster.observer());
         let (mut table, summary) = finished.map_err(|it| cluster.log.fail(id, it)).ok()?;
         if !is_in_turn {
-            (table.files, table.hidden) = (editing.written().into_values().collect(), Vec::new());
+            (table.files, table.hidden) = (editing.own_files(), Vec::new());
+        } else {
+            copies.absorb(keeping.hand_over());
         }
         let securing = Securing::new(id, rule, timer, keeping.since).continuing(copies);
         let may_recut_again = keeping.losses < RECUTS_MAX;
         let author = Author::Edit { editing: editing.into(), is_in_turn, may_recut_again };
-        let mut adoption = Adoption::new(table, author, summary, securing, cluster);
-        if is_in_turn {
-            adoption.await_copies(keeping.hand_over(), cluster);
-        }
+        let adoption = Adoption::new(table, author, summary, securing, cluster).doubting(failing);
         Some(Runner::Adoption(adoption.into()))
     }
 }

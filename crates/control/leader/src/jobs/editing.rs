@@ -142,11 +142,9 @@ impl Editing {
         fits
     }
 
-    /// The files that workers have written for it.
-    pub fn written(&self) -> BTreeMap<SegmentId, TableFile> {
-        let own = |file: &TableFile| file.location.segment().filter(|it| it.job == self.job);
-        let files = self.added.iter().chain(&self.vector_files);
-        files.filter_map(|file| Some((own(file)?, file.clone()))).collect()
+    /// The files that it adds to its table.
+    pub fn own_files(&self) -> Vec<TableFile> {
+        [&self.added[..], &self.vector_files].concat()
     }
 
     pub fn set_holders(&mut self, holders_of: impl Fn(SegmentId) -> Vec<WorkerId>) {

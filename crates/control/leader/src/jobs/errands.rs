@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use lazyjoin_catalog::Mark;
 use lazyjoin_model::{Failure, JobId, Table, TableFile, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Heartbeat, Question};
@@ -33,6 +34,7 @@ pub(super) struct Errands {
     waiting: Vec<usize>,
     asked: BTreeMap<u32, Batch>,
     batches: u32,
+    files_done: u64,
     /// The number of the first batch that each file was in.
     first_batches: BTreeMap<usize, u32>,
     failures: BTreeMap<WorkerId, (Duration, String)>,
@@ -66,6 +68,7 @@ impl Errands {
             waiting,
             asked,
             batches,
+            files_done: 0,
             first_batches,
             failures,
             refusing,
@@ -90,6 +93,11 @@ impl Errands {
 
     pub fn is_done(&self) -> bool {
         self.waiting.is_empty() && self.asked.is_empty()
+    }
+
+    /// Adds its own work to the `mark`.
+    pub fn mark(&self, mark: Mark) -> Mark {
+        Mark { files_done: self.files_done, ..self.rescues.mark(mark) }
     }
 
     /// The batch whose work this one does again, or else itself.
@@ -148,6 +156,7 @@ impl Errands {
         let (batch, now) = (self.asked.remove(&number)?, cluster.fleet.now());
         let Answer::Failed { fault, .. } = answer else {
             self.timer.advance(now);
+            self.files_done += batch.files.len() as u64;
             self.refusing.remove(&batch.worker);
             return Some((answer, batch.files));
         };

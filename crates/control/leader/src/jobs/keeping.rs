@@ -93,7 +93,16 @@ impl Keeping {
             if is_ending { 0.0 } else { UNPLANNED_OVER_PLANNED * planned_seconds };
         let outlook = Outlook { seconds_left: seconds_left + unplanned_seconds, ..outlook };
         for (holder, files) in held {
-            self.showing.read_ahead(holder, &files, outlook, &mut cluster.asker());
+            // A slow disk sends its last copies before it reads any back.
+            let is_last = |id: SegmentId| {
+                let file = cluster.catalog().tables().version(id.job).and_then(|it| it.stored(id));
+                let is_other = |&it: &WorkerId| it != holder && cluster.fleet.is_live(it);
+                file.is_some_and(|it| !it.holders.iter().any(is_other))
+            };
+            match cluster.outbox.read_back.is_slow(holder) && files.iter().any(|it| is_last(it.0)) {
+                true => self.showing.rest(holder),
+                false => self.showing.read_ahead(holder, &files, outlook, &mut cluster.asker()),
+            }
         }
     }
 

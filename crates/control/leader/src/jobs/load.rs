@@ -61,6 +61,10 @@ impl Load {
         self.review(cluster);
     }
 
+    pub fn is_uploaded(&self) -> bool {
+        self.table.is_some()
+    }
+
     /// Publishes the table once every file has enough confirmed copies.
     pub fn review(&mut self, cluster: &mut Director) {
         let Some(job) = cluster.catalog().jobs().running(self.job) else { return };
@@ -70,7 +74,7 @@ impl Load {
         if self.securing.has_lost_file(cluster.observer()) {
             return cluster.log.fail(self.job, Failure::UploadLost);
         }
-        match self.securing.review(|_, _| Vec::new(), cluster) {
+        match self.securing.review(|_, _| None, cluster) {
             Standing::Secured(confirmations) => {
                 let table = self.securing.as_confirmed(table, cluster.observer());
                 let warnings = Vec::from_iter(evolution_warning(&table));

@@ -16,6 +16,7 @@
 mod adoption;
 mod answering;
 pub mod attach;
+mod clocks;
 mod displacing;
 mod earlier;
 mod edit_turns;
@@ -31,17 +32,15 @@ mod patience;
 mod precedence;
 mod recopying;
 pub mod refresh;
-mod repeats;
 mod rescues;
 mod runner;
 mod securing;
 mod sharing;
 mod stage_plan;
-mod standstills;
 mod unchanged;
 mod unclaimed;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_catalog::{Catalog, Job, QuorumCommand};
 use lazyjoin_model::{Failure, JobId, Policy, Role, SegmentId, Url, Work, WorkerId};
@@ -53,6 +52,7 @@ use lazyjoin_scheduler::Fleet;
 use self::adoption::Adoption;
 use self::answering::Answering;
 use self::attach::Attach;
+use self::clocks::Clocks;
 use self::displacing::Displacing;
 use self::edit_turns::Edits;
 use self::keeping::Keeping;
@@ -60,12 +60,10 @@ use self::kept_work::KeptWork;
 use self::load::Load;
 use self::marking::Marking;
 use self::refresh::Step;
-use self::repeats::Repeats;
 use self::runner::Contention;
 pub(crate) use self::runner::Runner;
 use self::securing::Securing;
 use self::sharing::{AtTable, contender};
-use self::standstills::{Standstills, log_standstill};
 use self::unchanged::Unchanged;
 use self::unclaimed::{Unclaimed, claimed_by};
 use crate::cluster::outbox::{Subject, Topic};
@@ -87,8 +85,7 @@ pub(crate) struct Jobs {
     /// One for each refresh and edit.
     keepings: BTreeMap<JobId, Keeping>,
     displacing: Displacing,
-    standstills: Standstills,
-    repeats: Repeats,
+    clocks: Clocks,
     /// Those of each join into object storage, until it is `Finishing`.
     indexes: BTreeMap<JobId, Indexes>,
 }
@@ -215,6 +212,11 @@ impl Jobs {
         self.get_mut(job)?.stage_timer().copied()
     }
 
+    /// The copies of committed versions' files that jobs are seeing to, so that no repair need begin.
+    pub fn wanted_copies(&self) -> BTreeSet<SegmentId> {
+        self.runners.values().flat_map(Runner::wanted_copies).collect()
+    }
+
     /// Whether the job has segments of its own that its runner looks after.
     pub fn is_storing(&self, job: JobId) -> bool {
         self.get(job).is_some_and(Runner::is_storing)
@@ -267,7 +269,7 @@ impl Jobs {
         self.answering.retain(|job| self.runners.contains_key(&job));
         self.indexes.remove(&job);
         self.keepings.remove(&job);
-        self.repeats.end_stage(job);
+        self.clocks.end_stage(job);
         // The write that commits a table is never broken off.
         cluster.outbox.cancel_questions(|topic| {
             matches!(topic, Topic::Job(of, Subject::Files | Subject::Errand(_) | Subject::Replicas | Subject::ReadBack | Subject::Kept | Subject::Confirmation | Subject::Stamps(_) | Subject::Footers(_) | Subject::Compaction { .. } | Subject::Inspection(_)) if *of == job)
@@ -306,7 +308,7 @@ impl Jobs {
             };
             if is_over {
                 if !matches!(runner, Runner::Rechecking(_)) {
-                    self.repeats.end_stage(job);
+                    self.clocks.end_stage(job);
                 }
                 if let Runner::Join(mut join) = std::mem::replace(runner, Runner::Queued) {
                     join.close(cluster);
@@ -321,7 +323,7 @@ impl Jobs {
         let mut has_started = false;
         let running = cluster.catalog().jobs().all_running();
         for job in running.iter().filter(|it| !self.runners.contains_key(&it.id)) {
-            self.repeats.take_over(job.id, job.repeated_seconds);
+            self.clocks.take_over(job);
         }
         for job in Vec::from_iter(running.iter().map(|job| job.id)) {
             // A job from an earlier term is logged already.
@@ -333,7 +335,7 @@ impl Jobs {
                 _ => continue,
             }
             if let Some(mut runner) = self.start(job, cluster) {
-                self.standstills.hand_to(job, &mut runner, cluster.catalog());
+                self.clocks.hand_to(job, &mut runner);
                 if let Some(join) = runner.as_join() {
                     self.kept.hand_to(join, &mut self.contention.progress, cluster);
                 }
@@ -391,7 +393,7 @@ impl Jobs {
                 Runner::Marking(it.into())
             }
             Work::Join(_) if request.is_edit() && running.stage.is_none() => {
-                let is_taken_over = self.repeats.is_taken_over(job);
+                let is_taken_over = self.clocks.is_taken_over(job);
                 self.edits().advance(job, timer, is_taken_over, cluster)?
             }
             Work::Join(_) if running.awaits_earlier() => Runner::Staging,
@@ -434,9 +436,9 @@ impl Jobs {
             }
             Step::Commit(change, summary) => {
                 let schema = cluster.catalog().jobs().join(job)?.plan.result.clone();
-                let mut adoption =
+                let securing = securing.continuing(self.keepings.get_mut(&job)?.hand_over());
+                let adoption =
                     Adoption::of_refresh(job, schema, change.record, *summary, securing, cluster);
-                adoption.await_copies(self.keepings.get_mut(&job)?.hand_over(), cluster);
                 Runner::Adoption(adoption.into())
             }
             Step::Unchanged(summary) if cluster.catalog().jobs().writing(job).is_some() => {
@@ -529,8 +531,7 @@ impl Jobs {
                     *runner = Runner::Queued;
                 }
                 runner.tick(&mut self.contention, cluster);
-                log_standstill(job, runner, &mut cluster.proposer());
-                self.repeats.review(job, runner, &mut cluster.proposer());
+                self.clocks.review(job, self.answering.steps(job), runner, &mut cluster.proposer());
             }
             earlier::remake_lost_results(&mut cluster.decider());
         }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use lazyjoin_catalog::Mark;
 use lazyjoin_model::{Policy, SegmentId, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Heartbeat, Order};
@@ -33,6 +34,7 @@ impl Recopying {
     /// Carries out `steps`, and orders the copies that are wanted.
     pub fn review(&mut self, mut steps: Vec<Step>, cluster: &mut Director) {
         let (roster, shares) = (cluster.catalog().roster(), Shares::new(Policy::Lazy));
+        self.copies.leave_to_others(|it| cluster.outbox.repairing.contains(&it));
         self.copies.review(cluster.fleet, roster, &shares, &mut steps);
         carry_out(steps, cluster);
     }
@@ -51,7 +53,22 @@ impl Recopying {
                 |it: Rise| it.furthest_for >= Some(BEYOND_MIN) || !self.refusing.contains(&worker);
             has_advanced |= rise.is_some_and(|it| it.times_done <= ATTEMPTS_MAX && is_new(it));
         }
-        has_advanced
+        // A worker takes its copies in turn, so the wait behind those of others ends while they advance.
+        let is_queued = |id: SegmentId| {
+            heartbeat.queued.contains(&id.job)
+                && self.copies.target(id) == Some(worker)
+                && !self.copies.has_failed(id)
+        };
+        let is_behind_others = !heartbeat.queued.is_empty()
+            && !self.refusing.contains(&worker)
+            && heartbeat.is_receiving();
+        has_advanced || (is_behind_others && self.copies.under_way().any(is_queued))
+    }
+
+    /// Adds the bytes that have arrived to the `mark`. A worker goes on with a copy while its leader is replaced.
+    pub fn mark(&self, mark: Mark) -> Mark {
+        let counts = self.watermarks.values().map(Watermark::count_max);
+        Mark { steps: counts.fold(mark.steps, u64::saturating_add), ..mark }
     }
 
     /// A worker has ended a copy, of any job. If that was one of these, its source can send the next.
@@ -61,15 +78,18 @@ impl Recopying {
         }
     }
 
-    /// Gives up every wanted copy that is not under way, or is no longer `of_use`.
-    pub fn wind_down(&mut self, of_use: impl Fn(SegmentId) -> bool, cluster: &mut Director) {
+    /// Gives up every wanted copy that is no longer `of_use`.
+    pub fn retain(&mut self, of_use: impl Fn(SegmentId) -> bool, cluster: &mut Director) {
         let mut steps = Vec::new();
-        for id in Vec::from_iter(self.copies.wanted()) {
-            if self.copies.target(id).is_none() || !of_use(id) {
-                self.copies.end(id, None, &mut steps);
-            }
+        for id in Vec::from_iter(self.copies.wanted().filter(|&it| !of_use(it))) {
+            self.copies.end(id, None, &mut steps);
         }
-        self.review(steps, cluster);
+        carry_out(steps, cluster);
+    }
+
+    /// Takes over the copies of `other` that are under way.
+    pub fn absorb(&mut self, other: Recopying) {
+        self.copies.absorb(other.copies);
     }
 
     /// Returns whether the worker has made the copy.

@@ -1,4 +1,4 @@
-//! Copies a file off holders that can read it but write nothing, for a job that needs it linked or recut.
+//! Copies a file off holders that can read it but write nothing, for a job that needs it recut.
 //!
 //! The copy has the file's present name, so the catalog credits it as it does a repair.
 

@@ -3,6 +3,7 @@
 //! The matches for events have no wildcards, so a new runner does not compile until it says what it does
 //! when a worker is heard, gains or loses a copy, or leaves.
 
+use lazyjoin_catalog::Mark;
 use lazyjoin_model::{SegmentId, WorkerId};
 use lazyjoin_protocol::session::{Answer, Heartbeat};
 
@@ -229,9 +230,7 @@ impl Runner {
         contention: &mut Contention,
         cluster: &mut Director,
     ) {
-        if let Runner::Adoption(adoption) = self {
-            adoption.copied(copy, cluster);
-        } else if let Some(securing) = self.securing() {
+        if let Some(securing) = self.securing() {
             securing.copied(copy, cluster);
         } else if let Some(errands) = self.errands() {
             errands.rescues.ended(copy, cluster);
@@ -302,16 +301,35 @@ impl Runner {
         }
     }
 
-    /// The timer of a job whose present work a new leader would begin again.
-    pub(super) fn repeated_timer(&mut self) -> Option<&mut StallTimer> {
+    /// How far it has got with work that a new leader would begin again, if workers have taken these `steps`
+    /// towards its answers. It is `None` while it does no such work.
+    pub(super) fn mark(&self, steps: u64, cluster: Observer) -> Option<Mark> {
+        let mark = Mark { steps, ..Mark::default() };
         match self {
-            Runner::Attach(_) | Runner::Listing(_) | Runner::Preflight(_) => self.stage_timer(),
-            Runner::Rechecking(_) | Runner::Recording(_) => self.stage_timer(),
-            Runner::Marking(_) | Runner::Editing(_) => self.stage_timer(),
-            Runner::Adoption(_) | Runner::Unchanged(_) => self.stage_timer(),
-            Runner::Finishing(it) => it.is_inspecting().then_some(&mut it.timer),
-            _ => None,
+            Runner::Listing(_) | Runner::Preflight(_) | Runner::Recording(_) => Some(mark),
+            Runner::Finishing(it) => it.is_inspecting().then_some(mark),
+            Runner::Attach(it) => Some(Mark { copies: it.copies_shown(), ..mark }),
+            Runner::Join(it) => it.mark(cluster),
+            Runner::Marking(it) => Some(it.errands.mark(mark)),
+            Runner::Editing(it) => Some(it.errands.mark(mark)),
+            Runner::Adoption(it) => it.mark(mark),
+            Runner::Unchanged(it) => Some(it.securing.mark(mark)),
+            Runner::Load(it) => it.is_uploaded().then(|| it.securing.mark(mark)),
+            // The mark is that of the stage which this look has interrupted.
+            Runner::Rechecking(_) => Some(Mark::default()),
+            Runner::Unlogged { .. } | Runner::Queued | Runner::Unclaimed(_) => None,
+            Runner::Staging | Runner::Publishing(_) => None,
         }
+    }
+
+    /// The copies that it wants of the files of committed versions, and would make itself.
+    pub(super) fn wanted_copies(&self) -> impl Iterator<Item = SegmentId> {
+        let securing = match self {
+            Runner::Adoption(it) => Some(&it.securing),
+            Runner::Unchanged(it) => Some(&it.securing),
+            _ => None,
+        };
+        securing.into_iter().flat_map(Securing::wanted_copies)
     }
 
     /// The timer of the stage that the catalog has the job at, or of the look that a new epoch puts before it.

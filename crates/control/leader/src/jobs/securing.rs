@@ -3,11 +3,14 @@
 //! Every holder reads its copies back. If a holder is gone, failing or slow, the file is copied from
 //! another, and the new holder then reads it too. A join has its scheduler for this, since it can also
 //! make a file again.
+//!
+//! A file that another version has too is copied under that version's name, and then linked. The catalog
+//! credits such a copy as it does a repair, so it outlasts the job's rivals and leaders, and is made only once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_catalog::Incarnations;
+use lazyjoin_catalog::{Incarnations, Mark};
 use lazyjoin_model::{FileStats, JobId, Redundancy, SegmentId, Table, WorkerId};
 use lazyjoin_protocol::session::{Answer, Heartbeat};
 
@@ -32,6 +35,27 @@ pub(crate) struct Securing {
     reviewed_at: Duration,
     /// Set once the copies that are to replace late holders have had their time. Their progress gives them no more.
     relies_on_late: bool,
+    /// By the name under which it is copied, each file that lacked a holder at the last review.
+    short: BTreeMap<SegmentId, Short>,
+    /// The slow disks that have the last copies of some of those. Reading back would only hold up their sending,
+    /// and the new holders can stand in for them.
+    slow_senders: BTreeSet<WorkerId>,
+}
+
+/// Where a file is under the name that another version has for it.
+pub(super) struct Origin {
+    pub name: SegmentId,
+    pub holders: Vec<WorkerId>,
+    /// Those of them that are about to link it.
+    pub promised: Vec<WorkerId>,
+}
+
+#[derive(Clone, Copy)]
+struct Short {
+    file: SegmentId,
+    /// Whether it has enough holders, of which some are late.
+    is_replacement: bool,
+    has_nowhere_to_go: bool,
 }
 
 pub(super) enum Standing {
@@ -65,12 +89,20 @@ impl Securing {
             confirmed_max,
             reviewed_at,
             relies_on_late,
+            short: BTreeMap::new(),
+            slow_senders: BTreeSet::new(),
         }
     }
 
-    /// Goes on with these copies of the same files.
+    /// Goes on with those of these copies that turn out to be of its files.
     pub(super) fn continuing(self, recopying: Recopying) -> Securing {
         Securing { recopying, ..self }
+    }
+
+    /// Adds its own work to the `mark`.
+    pub(super) fn mark(&self, mark: Mark) -> Mark {
+        let copies = self.files.values().map(|it| it.holders.len() as u64).sum();
+        Mark { copies, ..self.recopying.mark(mark) }
     }
 
     /// Takes on the table's files, with the holders that it names in place of any earlier ones.
@@ -112,8 +144,35 @@ impl Securing {
 
     /// The files that lack a copy, and whose holders have failed to deliver it.
     pub fn failed_copies(&self) -> impl Iterator<Item = SegmentId> {
+        let failed = self.short.iter().filter(|(name, _)| self.recopying.copies.has_failed(**name));
+        failed.map(|(_, it)| it.file)
+    }
+
+    /// The names under which it is having copies made.
+    pub fn wanted_copies(&self) -> impl Iterator<Item = SegmentId> {
         let copies = &self.recopying.copies;
-        copies.wanted().filter(|&it| copies.has_failed(it))
+        let is_its = |name| copies.is_wanted(name) && !copies.is_hopeless(name);
+        let placed = self.short.iter().filter(|(_, it)| !it.has_nowhere_to_go);
+        placed.map(|(&name, _)| name).filter(move |&it| is_its(it))
+    }
+
+    /// The files that cannot do without another holder.
+    pub fn lacking(&self) -> impl Iterator<Item = SegmentId> {
+        self.short.values().filter(|it| !it.is_replacement).map(|it| it.file)
+    }
+
+    /// Whether some file lacks a copy that no worker could now be given.
+    pub fn is_blocked(&self) -> bool {
+        self.short.iter().any(|(&name, it)| {
+            !it.is_replacement && (it.has_nowhere_to_go || self.recopying.copies.is_hopeless(name))
+        })
+    }
+
+    /// Whether the worker can be expected to read and confirm the copies that it has.
+    pub fn is_able(&self, holder: WorkerId, cluster: Observer) -> bool {
+        cluster.fleet.is_live(holder)
+            && !cluster.fleet.is_disk_stalled(holder)
+            && !self.showing.is_failing(holder, cluster)
     }
 
     /// The copies that it wants, for another to [go on with](Self::continuing).
@@ -137,11 +196,11 @@ impl Securing {
         now >= self.reviewed_at + (review_gap(self.files.len()) - review_gap(0))
     }
 
-    /// Asks for the confirmations and the copies that are lacking. `promised` names the workers that
-    /// are about to get a file by other means.
+    /// Asks for the confirmations and the copies that are lacking. `origin` is `None` for a file that
+    /// has no other name.
     pub(super) fn review(
         &mut self,
-        promised: impl Fn(SegmentId, Observer) -> Vec<WorkerId>,
+        origin: impl Fn(SegmentId, Observer) -> Option<Origin>,
         cluster: &mut Director,
     ) -> Standing {
         self.reviewed_at = cluster.fleet.now();
@@ -151,7 +210,7 @@ impl Securing {
             awaited = self.scarcest_short_file(cluster.observer());
         }
         let held = self.held(cluster.observer());
-        let is_copying = self.recopy(promised, cluster);
+        let is_copying = self.recopy(origin, cluster);
         match awaited {
             None if is_held_up => Standing::AwaitingWitnesses,
             None => Standing::Secured(self.showing.confirmers.incarnations(cluster.observer())),
@@ -192,60 +251,69 @@ impl Securing {
     /// Returns whether some file needs another holder.
     fn recopy(
         &mut self,
-        promised: impl Fn(SegmentId, Observer) -> Vec<WorkerId>,
+        origin: impl Fn(SegmentId, Observer) -> Option<Origin>,
         cluster: &mut Director,
     ) -> bool {
-        let (view, mut steps, mut is_needed) = (cluster.observer(), Vec::new(), false);
+        let view = cluster.observer();
         let (fleet, roster) = (view.fleet, view.catalog().roster());
-        let mut wanted = Vec::new();
         self.relies_on_late |= self.timer.has_run_for_half(fleet.now());
-        for (&segment, File { stats, holders, .. }) in &self.files {
-            if roster.spreads(self.rule, self.confirmed(segment, view)) {
-                self.recopying.copies.end(segment, None, &mut steps);
+        let (mut wanted, mut unconfirmed) = (Vec::new(), BTreeSet::new());
+        for (&file, File { holders, .. }) in &self.files {
+            if roster.spreads(self.rule, self.confirmed(file, view)) {
                 continue;
             }
-            let is_expected = |&holder: &WorkerId| {
-                self.counts(holder, segment, view)
-                    || (fleet.is_live(holder)
-                        && !fleet.is_disk_stalled(holder)
-                        && !self.showing.is_failing(holder, view))
-            };
-            let mut sources = Vec::from_iter(holders.iter().copied().filter(is_expected));
-            // If the copy does not come, the late holder that it was to replace may have caught up.
-            let is_replacement = roster.spreads(self.rule, sources.iter().copied());
-            let may_do_without = is_replacement
-                && (self.relies_on_late
-                    || self.recopying.copies.has_nowhere_to_go(segment, fleet, roster));
-            let is_in_time = |it: &WorkerId| !self.showing.late.contains(*it, segment);
-            if sources.iter().any(is_in_time) {
-                sources.retain(is_in_time);
+            let own = || Origin { name: file, holders: holders.clone(), promised: Vec::new() };
+            let is_served = |it: &Origin| it.holders.iter().any(|&it| fleet.delivers(it));
+            let origin = origin(file, view).filter(is_served).unwrap_or_else(own);
+            unconfirmed.insert(origin.name);
+            let is_expected =
+                |&it: &WorkerId| self.counts(it, file, view) || self.is_able(it, view);
+            let mut expected = Vec::from_iter(holders.iter().copied().filter(is_expected));
+            expected.extend(origin.promised.iter().filter(|it| !holders.contains(it)));
+            let is_replacement = roster.spreads(self.rule, expected.iter().copied());
+            let is_in_time = |it: &WorkerId| !self.showing.late.contains(*it, file);
+            if expected.iter().any(is_in_time) {
+                expected.retain(is_in_time);
             }
-            if roster.spreads(self.rule, sources.iter().copied()) {
-                // A holder that seemed late has caught up, and its copy would only hold up others.
-                let copies = &mut self.recopying.copies;
-                if copies.target(segment).is_none() && !copies.has_failed(segment) {
-                    copies.end(segment, None, &mut steps);
-                }
-                continue;
-            }
-            let promised = promised(segment, view).into_iter().filter(|it| !holders.contains(it));
-            let expected = sources.iter().copied().chain(promised);
-            if !roster.spreads(self.rule, expected) {
-                is_needed |= !may_do_without;
-                wanted.push((segment, *stats, sources, is_replacement));
+            if !roster.spreads(self.rule, expected.iter().copied()) {
+                wanted.push((file, origin, expected, is_replacement));
             }
         }
+
         // A late holder may yet catch up, so its replacements do not share links with the copies that must be made.
         let is_any_short = wanted.iter().any(|&(.., is_replacement)| !is_replacement);
         let copies = &mut self.recopying.copies;
-        for (segment, stats, sources, is_replacement) in wanted {
-            if !(is_replacement && is_any_short) || copies.is_wanted(segment) {
-                copies.want(segment, stats, self.rule, sources);
-                copies.avoid(segment, self.files[&segment].holders.clone());
+        (self.short, self.slow_senders) = Default::default();
+        let is_slow =
+            |&it: &WorkerId| view.outbox.read_back.is_slow(it) || fleet.is_disk_stalled(it);
+        for (file, Origin { name, mut holders, .. }, mut sources, is_replacement) in wanted {
+            let mut has_nowhere_to_go = false;
+            if !(is_replacement && is_any_short) || copies.is_wanted(name) {
+                sources.retain(|it| holders.contains(it));
+                // A holder that cannot confirm all of its files may still send this one.
+                if sources.is_empty() {
+                    sources.extend(holders.iter().filter(|&&it| fleet.delivers(it)));
+                }
+                if !is_replacement && sources.iter().all(is_slow) {
+                    self.slow_senders.extend(holders.iter().copied().filter(is_slow));
+                }
+                holders.extend(&self.files[&file].holders);
+                copies.want(name, self.files[&file].stats, self.rule, sources);
+                copies.avoid(name, holders);
+                has_nowhere_to_go = copies.has_nowhere_to_go(name, fleet, roster);
             }
+            self.short.insert(name, Short { file, is_replacement, has_nowhere_to_go });
         }
-        self.recopying.review(steps, cluster);
-        is_needed
+        // A holder that seemed late may have caught up, and its copy would only hold up others.
+        let begun = BTreeSet::from_iter(copies.under_way());
+        let is_of_use =
+            |it| self.short.contains_key(&it) || (begun.contains(&it) && unconfirmed.contains(&it));
+        self.recopying.retain(is_of_use, cluster);
+        self.recopying.review(Vec::new(), cluster);
+        // If a copy does not come, the late holder that it was to replace may have caught up.
+        let may_do_without =
+            |it: &Short| it.is_replacement && (self.relies_on_late || it.has_nowhere_to_go);
+        !self.short.values().all(may_do_without)
     }
 
     /// Each holder's files, but for those that others have read in its place.
@@ -269,7 +337,11 @@ impl Securing {
 
     /// While copies are being made, a holder that has confirmed reads each that it gains, but does not
     /// confirm all again.
-    fn ask_holders(&mut self, held: Held, is_copying: bool, cluster: &mut Director) {
+    fn ask_holders(&mut self, mut held: Held, is_copying: bool, cluster: &mut Director) {
+        for &sender in &self.slow_senders {
+            held.remove(&sender);
+            self.showing.rest(sender);
+        }
         let (due, waiting): (Held, Held) = held.into_iter().partition(|(holder, files)| {
             let has_confirmed = self.showing.confirmers.counted(*holder, cluster.observer());
             self.is_due(*holder, files, cluster.observer())
@@ -308,7 +380,9 @@ impl Securing {
 
     pub fn copied(&mut self, copy: &EndedCopy, cluster: &mut Director) {
         let EndedCopy { worker, segment, .. } = *copy;
-        if self.files.contains_key(&segment) && self.recopying.finished(copy, cluster) {
+        if !self.files.contains_key(&segment) {
+            self.recopying.ended(copy, cluster);
+        } else if self.recopying.finished(copy, cluster) {
             // It may have taken the place of a link that was confirmed.
             self.showing.confirmers.amend(worker, |shown| _ = shown.copies.remove(&segment));
             self.add_holder(worker, segment, cluster.fleet.now());

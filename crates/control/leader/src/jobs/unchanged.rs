@@ -38,7 +38,7 @@ impl Unchanged {
         }
         // The catalog hears of every copy that is made or lost, and alone knows which are being trimmed.
         self.securing.follow(&base.table);
-        match self.securing.review(|_, _| Vec::new(), cluster) {
+        match self.securing.review(|_, _| None, cluster) {
             Standing::Secured(confirmations) => {
                 let (job, summary, confirmations) =
                     (self.job, self.summary.clone(), Some(confirmations));

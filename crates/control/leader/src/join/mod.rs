@@ -18,7 +18,7 @@ mod stall_detector;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lazyjoin_catalog::{Catalog, Denial, Job, JobCommand, Past, StageCommand};
+use lazyjoin_catalog::{Catalog, Denial, Job, JobCommand, Mark, Past, StageCommand};
 use lazyjoin_history::Kind;
 use lazyjoin_ledger::{Entry, Mismatch, Rejection};
 use lazyjoin_model::{
@@ -192,6 +192,15 @@ impl Join {
         }
         self.try_commit(progress, cluster);
         self.stalls.review(&self.schedule, self.descriptor.output.is_some(), progress, cluster);
+    }
+
+    /// It is `None` until nothing is left but to have the copies read back, which each leader begins again.
+    pub fn mark(&self, cluster: Observer) -> Option<Mark> {
+        let ledger = cluster.view(self.job)?.ledger;
+        (ledger.uncovered().is_empty() && !self.schedule.is_copying()).then(|| {
+            let copies = ledger.segments().map(|it| it.holders().count() as u64).sum();
+            Mark { copies, ..Mark::default() }
+        })
     }
 
     pub fn hear(

@@ -298,8 +298,11 @@ impl StallDetector {
         if !beat.queued.contains(&job) {
             self.queued_since.remove(&worker);
         } else if now - *self.queued_since.entry(worker).or_insert(now) >= period {
-            // What is ahead of it may be no job, such as the reading of files for a retirement.
-            if !beat.advancing_questions.is_empty() && schedule.has_all_inputs() {
+            // What is ahead of it may be no job, such as the reading of files for a retirement, or repairs.
+            let is_behind_copies = schedule.awaits_copy_at(worker) && beat.is_receiving();
+            if (is_behind_copies || !beat.advancing_questions.is_empty())
+                && schedule.has_all_inputs()
+            {
                 self.timer.advance(cluster.fleet.now());
             }
             // Whatever the other jobs get done elsewhere, it brings this one's turn here no nearer.

@@ -245,7 +245,7 @@ impl Leader {
         self.announce_heartbeats();
         self.jobs.review(&mut self.cluster.director());
         if !self.cluster.catalog().needs_recovery() {
-            self.maintenance.review(&mut self.cluster.director());
+            self.maintenance.review(self.jobs.wanted_copies(), &mut self.cluster.director());
             self.keepers.review(&mut self.cluster.decider());
             self.leases.review(&mut self.cluster.proposer());
             self.left_tables.review(&mut self.maintenance, &mut self.cluster.decider());
@@ -519,7 +519,9 @@ impl Leader {
                 tracing::warn!(%worker, job = %segment.job, %segment, "a copy is missing or damaged");
             }
             self.cluster.outbox.read_back.forget(worker, segment);
-            if !self.jobs.is_storing(segment.job) {
+            if self.jobs.is_storing(segment.job) {
+                self.cluster.fleet.note_spoiled_copy(worker);
+            } else {
                 self.maintenance.lost(worker, segment, &mut self.cluster.log);
             }
             self.jobs.lost(worker, segment, &mut self.cluster.director());

@@ -17,7 +17,7 @@ use super::hedged_request::HedgedRequest;
 use super::inspection::running_write;
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Decider, Observer, Proposer};
-use crate::progress::stall_timer::StallTimer;
+use crate::progress::stall_timer::{STANDSTILL_MIN, StallTimer};
 
 const UNCLAIMED: &str = "the coordinators restarted while the job was publishing, and its write may land \
     yet; to finish it, run its command again with the same --job-id";
@@ -56,14 +56,19 @@ impl Rechecking {
     }
 
     pub fn review(&mut self, cluster: &mut Decider) {
-        if self.waited().is_hopeless(cluster.fleet.now()) {
+        let (job, now) = (self.write.job, cluster.fleet.now());
+        // Only a job with an intent has a result that is worth a longer wait.
+        let is_in_vain = self.has_outlasted_leaders
+            && now > self.timer.started_at + STANDSTILL_MIN
+            && cluster.catalog().jobs().intent(job).is_none();
+        if is_in_vain || self.waited().is_hopeless(now) {
             let reason = self.obstacle(cluster.observer());
-            return cluster.log.abandon(self.write.job, reason);
+            return cluster.log.abandon(job, reason);
         }
-        if self.looks.as_ref().is_some_and(|it| cluster.fleet.now() < it.next_at) {
+        if self.looks.as_ref().is_some_and(|it| now < it.next_at) {
             return;
         }
-        let topic = Topic::Job(self.write.job, Subject::Recheck);
+        let topic = Topic::Job(job, Subject::Recheck);
         self.request
             .send(topic, &mut cluster.asker(), |_| StorageRequest::Prepare(self.write.clone()));
     }

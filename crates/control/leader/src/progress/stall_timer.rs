@@ -16,7 +16,7 @@ const TRYING_MAX: Duration = Duration::from_secs(24 * 3600);
 const STALL_TIMEOUT_MAX: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 /// A shorter standstill may be only the arrival of the workers, or the gap between two heartbeats.
-const STANDSTILL_MIN: Duration = Duration::from_secs(3);
+pub(crate) const STANDSTILL_MIN: Duration = Duration::from_secs(3);
 
 /// The time since a job last made progress. The job's runner decides what counts as progress.
 #[derive(Clone, Copy)]
@@ -60,8 +60,13 @@ impl StallTimer {
 
     /// What the next leader is to inherit. Work that has `risen_at` some time may yet turn out to be progress.
     pub fn standstill(&self, risen_at: Option<Duration>, now: Duration) -> Duration {
+        self.inherited + self.own_standstill(risen_at, now)
+    }
+
+    /// This term's part of that.
+    pub fn own_standstill(&self, risen_at: Option<Duration>, now: Duration) -> Duration {
         let own = now - self.advanced_at.max(risen_at.unwrap_or_default());
-        self.inherited + if own > STANDSTILL_MIN { own } else { Duration::ZERO }
+        if own > STANDSTILL_MIN { own } else { Duration::ZERO }
     }
 
     /// Restarts the timer.

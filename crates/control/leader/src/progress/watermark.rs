@@ -118,6 +118,10 @@ impl Watermark {
         })
     }
 
+    pub fn count_max(&self) -> u64 {
+        self.count_max
+    }
+
     /// The next attempt may never report a lower count than this one, and must not inherit its time.
     pub fn end_attempt(&mut self) {
         (self.count, self.began_at, self.passed_at) = (0, None, None);

@@ -261,7 +261,8 @@ impl Maintenance {
         }
     }
 
-    pub fn review(&mut self, cluster: &mut Director) {
+    pub fn review(&mut self, left_to_jobs: BTreeSet<SegmentId>, cluster: &mut Director) {
+        self.repairs.left_to_jobs = left_to_jobs;
         let now = cluster.fleet.now();
         let is_listing = |topic: &Topic| matches!(topic, Topic::Inventory(_));
         for (job, worker) in cluster.outbox.abandoned_copies.drain(..) {
@@ -370,6 +371,7 @@ impl Maintenance {
             }
             cluster.carry_out(step);
         }
+        cluster.outbox.repairing = self.repairs.copies.under_way().collect();
     }
 
     /// Deletes the garbage among a worker's segments, and notes the copies that nobody knew of.

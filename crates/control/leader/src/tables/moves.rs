@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use lazyjoin_catalog::Job;
 use lazyjoin_model::{Partners, Redundancy, SegmentId, WorkerId};
 use lazyjoin_protocol::client::Balance;
 use lazyjoin_scheduler::{Copies, Step};
@@ -115,8 +116,11 @@ impl Moves {
         if !self.is_uneven(&loads) {
             return;
         }
-        // Nothing is trimmed of a table that a join reads, so its moves could not end.
-        let pinned = Vec::from_iter(catalog.jobs().all_running().iter().flat_map(|job| job.pins()));
+        // Nothing is trimmed of a table that a join reads, so its moves could not end. Those of a table that is
+        // being edited would be lost at the commit, and their links would pass for the edit's progress.
+        let edited = |job: &Job| catalog.kept_by(&job.request).map(|it| it.table.job);
+        let running = catalog.jobs().all_running().iter();
+        let pinned = Vec::from_iter(running.flat_map(|job| job.pins().chain(edited(job))));
         let free = self.open.iter().filter(|(segment, _)| !pinned.contains(&segment.job));
         self.pace.count_open(free.map(|(_, &open)| open));
 
@@ -131,7 +135,7 @@ impl Moves {
             partners[at].1.of(worker).collect()
         };
         let mut begun = Vec::new();
-        let begin = |&Movable { rule, managed }: &Movable, new| {
+        let begin = |&Movable { rule, managed, .. }: &Movable, new| {
             let may_begin =
                 !pinned.contains(&managed.segment.job) && self.pace.admit(new, cluster.fleet);
             begun.extend(may_begin.then(|| (managed.segment, rule, managed.file.clone(), new)));

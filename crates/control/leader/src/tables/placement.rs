@@ -55,14 +55,16 @@ pub(super) fn shortages(cluster: Observer<'_>) -> (BTreeMap<SegmentId, Shortage<
                 None => continue,
             }
         }
-        if !holders().any(|holder| fleet.delivers(holder)) {
+        if !file.holders.iter().any(|&holder| fleet.delivers(holder)) {
             continue;
         }
         // The holders that stay have many links between them, so the retiring worker's one link
         // is used only as a last resort.
         let sources = match staying().any(|holder| fleet.delivers(holder)) {
             true => Vec::from_iter(staying()),
-            false => Vec::from_iter(holders()),
+            false if holders().any(|holder| fleet.delivers(holder)) => Vec::from_iter(holders()),
+            // A disk that seems stalled may only be slow, and nobody else has the file.
+            false => file.holders.iter().copied().filter(|&it| fleet.delivers(it)).collect(),
         };
         let leaver = holders().find(|&holder| !roster.stays(holder));
         let is_retiring = file.holders.iter().any(|it| roster.retiring().contains_key(it));
@@ -108,6 +110,8 @@ pub(super) struct Loads {
 pub(super) struct Movable<'a> {
     pub rule: Redundancy,
     pub managed: ManagedFile<'a>,
+    /// Its holders, but for those that are down.
+    pair: [WorkerId; 2],
 }
 
 /// A version that was replaced shares most of its bytes with the next, so only named ones count.
@@ -125,8 +129,11 @@ pub(super) fn movable_files(cluster: Observer<'_>) -> Vec<Movable<'_>> {
     for (_, version) in cluster.log.catalog().tables().all_named() {
         let Some(rule) = version.rule().map(|it| attainable.demanded(it)) else { continue };
         let visible = version.managed_files().take(version.table.files.len());
-        let paired = visible.filter(|it| it.file.holders.len() == 2);
-        files.extend(paired.map(|managed| Movable { rule, managed }));
+        files.extend(visible.filter_map(|managed| {
+            let is_there = |&it: &WorkerId| cluster.fleet.state(it) != WorkerState::Down;
+            let there = Vec::from_iter(managed.file.holders.iter().copied().filter(is_there));
+            Some(Movable { rule, managed, pair: there.try_into().ok()? })
+        }));
     }
     files
 }
@@ -149,7 +156,10 @@ impl Loads {
         let workers = roster.stable().filter(|&it| takes_part(it, roster, fleet));
         let bytes = BTreeMap::from_iter(workers.map(|it| (it, *stored.get(&it).unwrap_or(&0))));
         let is_unwilling = |&it: &WorkerId| {
-            has_refused(it) || !fleet.takes_work(it) || fleet.is_slow(it, Direction::Inbound)
+            has_refused(it)
+                || !fleet.takes_work(it)
+                || fleet.spoils_copies(it)
+                || fleet.is_slow(it, Direction::Inbound)
         };
         Loads { unwilling: bytes.keys().copied().filter(is_unwilling).collect(), bytes }
     }
@@ -214,11 +224,11 @@ impl Loads {
     /// less full one may move within its own rack.
     fn best_move(
         &self,
-        &Movable { rule, managed: ManagedFile { file, stores, .. } }: &Movable,
+        &Movable { rule, managed: ManagedFile { file, stores, .. }, pair: [one, other] }: &Movable,
         gap_min: u64,
         partners: &mut impl FnMut(Redundancy, WorkerId) -> Vec<WorkerId>,
     ) -> Option<Move> {
-        let (&[one, other], bytes) = (&file.holders[..], file.stats.bytes) else { return None };
+        let bytes = file.stats.bytes;
         let mut ways =
             [(*self.bytes.get(&one)?, one, other), (*self.bytes.get(&other)?, other, one)];
         ways.sort_unstable_by(|a, b| b.cmp(a));
@@ -262,7 +272,11 @@ mod tests {
                 file.holders.iter().for_each(|&it| loads.add(it, file.stats.bytes as i64));
                 let segment = file.location.segment().unwrap();
                 let managed = ManagedFile { segment, file, stores: &file.holders };
-                Movable { rule: Redundancy::TwoWorkers, managed }
+                Movable {
+                    rule: Redundancy::TwoWorkers,
+                    managed,
+                    pair: [0, 1].map(|it| file.holders[it]),
+                }
             }));
             let partners = |_, of: WorkerId| {
                 (0..all).filter(|&it| are_apart(it, of.0)).map(WorkerId).collect()

@@ -1,6 +1,6 @@
 //! Has the copies made that [`placement`](super::placement) plans, the most needed first.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use lazyjoin_model::{JobId, Policy, SegmentId, WorkerId};
@@ -22,6 +22,8 @@ pub(crate) struct Repairs {
     pub copies: Copies,
     pub(super) moves: Moves,
     pub(super) relinking: Relinking,
+    /// The copies that jobs are making for their commits.
+    pub(super) left_to_jobs: BTreeSet<SegmentId>,
     /// The state in which the last review found no file short of copies. There is no need to go
     /// through all files again until that changes, or a copy is lost.
     all_sound_in: Option<State>,
@@ -140,6 +142,7 @@ impl Repairs {
 
     fn place(&mut self, cluster: Observer, steps: &mut Vec<Step>) {
         let roster = cluster.catalog().roster();
+        self.copies.leave_to_others(|it| self.left_to_jobs.contains(&it));
         self.copies.review(cluster.fleet, roster, &Shares::new(Policy::Lazy), steps);
     }
 }

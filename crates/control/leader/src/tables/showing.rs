@@ -285,6 +285,12 @@ impl<T> Showing<T> {
         self.read_on(id, cluster);
     }
 
+    /// Asks the holder nothing more until it is told to read again.
+    pub fn rest(&mut self, id: WorkerId) {
+        let holder = self.holders.entry(id).or_default();
+        (holder.queue, holder.goal) = (Vec::new(), None);
+    }
+
     /// Has the holder read those of `files` that it must, and then confirm them all.
     pub fn show(&mut self, id: WorkerId, files: Vec<Stored>, note: T, cluster: &mut Asker) {
         let trusted_age = self.trusted_age(cluster.observer());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{Command, JobCommand};
 use lazyjoin_leader::Input;
-use lazyjoin_model::{Work, WorkerId};
+use lazyjoin_model::{Outcome, Work, WorkerId};
 use lazyjoin_protocol::client::{JobState, Request, Response};
 use lazyjoin_protocol::objects::StorageResponse;
 use lazyjoin_protocol::session::{Answer, Event, Heartbeat, Question};
@@ -123,7 +123,7 @@ fn a_listing_outlasts_eight_leaders_and_any_number_within_two_stall_timeouts() {
 }
 
 /// Restarts the whole quorum every 20 s, while a job's table never answers. Returns after how many restarts
-/// the job's client is told that its outcome is unknown.
+/// the job has ended with its outcome unknown.
 fn restarts_until_unknown(takes_steps: bool) -> Option<u32> {
     let (mut script, _) = Script::inspecting(None);
     for restarts in 1..=20 {
@@ -141,7 +141,7 @@ fn restarts_until_unknown(takes_steps: bool) -> Option<u32> {
         }
         let reply = script.reply_to(Request::Job { name: "join".into(), wait: Duration::ZERO });
         let Ok(Response::Job(job)) = reply else { panic!("{reply:?}") };
-        if matches!(&job.state, JobState::Running(it) if it.unknown_outcome.is_some()) {
+        if matches!(&job.state, JobState::Ended(Outcome::Unknown(_))) {
             return Some(restarts);
         }
     }
@@ -150,7 +150,7 @@ fn restarts_until_unknown(takes_steps: bool) -> Option<u32> {
 
 /// B533
 #[test]
-fn a_look_at_a_table_that_outlasts_every_quorum_ends_the_wait_of_its_client() {
+fn a_look_at_a_table_that_outlasts_every_quorum_ends_its_job() {
     for takes_steps in [false, true] {
         let restarts = restarts_until_unknown(takes_steps);
         assert!(restarts.is_some_and(|it| (6..=10).contains(&it)), "{takes_steps}: {restarts:?}");

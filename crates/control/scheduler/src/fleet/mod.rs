@@ -38,6 +38,11 @@ pub(crate) const SUSPECTED_AFTER: Duration = Duration::from_secs(4);
 pub(crate) const STUCK_AFTER: Duration = Duration::from_secs(15);
 /// No work is raced sooner than this.
 pub(crate) const OVERDUE_MIN: Duration = Duration::from_secs(1);
+/// A disk is taken to spoil what it stores once it has lost so many new copies. Each loss is held against it for
+/// so much longer, up to the limit.
+const SPOILED_MIN: u32 = 3;
+const SPOILED_FOR: Duration = Duration::from_secs(10);
+const SPOILED_FOR_MAX: Duration = Duration::from_secs(600);
 /// A slow worker keeps its work for this part of the time that doing it again would take. Without
 /// that, links that were slow for moments cost 6% at full size (`journal/slow-senders.md`).
 const GRACE_PART: f64 = 0.03;
@@ -85,6 +90,9 @@ struct Worker {
     is_disk_full: bool,
     /// Whether it could not write the small file of its last probe, and has stored nothing since.
     has_failed_probe: bool,
+    /// The files of running jobs that it has lately lost, and when it lost the last.
+    spoiled: u32,
+    spoiled_at: Duration,
     backoff: Duration,
     backed_off_until: Duration,
     last_fault: Option<String>,
@@ -216,17 +224,39 @@ impl Fleet {
     /// A success shortens the next backoff. A worker that fails only now and then may be the only one that
     /// can do the rest, and must not come to spend nearly all of its time backed off.
     pub fn note_outcome(&mut self, worker: WorkerId, event: &Event) {
+        let is_trusted = !self.spoils_copies(worker);
         let worker = &mut self.workers[worker];
+        let backoff = if is_trusted { worker.backoff / 4 } else { worker.backoff };
         match event {
             Event::Copied(_, Err(Fault::DiskFull))
             | Event::Job(_, JobEvent::TaskFailed(_, Fault::DiskFull)) => worker.is_disk_full = true,
             Event::Copied(_, Ok(())) | Event::Job(_, JobEvent::Written(..)) => {
-                (worker.backoff, worker.is_disk_full) = (worker.backoff / 4, false);
+                (worker.backoff, worker.is_disk_full) = (backoff, false);
                 worker.has_failed_probe = false;
             }
-            Event::Job(_, JobEvent::Scanned(_)) if !worker.is_disk_full => worker.backoff /= 4,
+            Event::Job(_, JobEvent::Scanned(_)) if !worker.is_disk_full => worker.backoff = backoff,
             _ => {}
         }
+    }
+
+    /// A file that the worker had stored for a running job has turned out to be damaged or gone.
+    pub fn note_spoiled_copy(&mut self, id: WorkerId) {
+        let (spoiled, worker) = (self.lately_spoiled(id).saturating_add(1), &mut self.workers[id]);
+        (worker.spoiled, worker.spoiled_at) = (spoiled, self.now);
+        if self.spoils_copies(id) {
+            self.back_off(id, "its disk damages or loses the files that it stores".into());
+        }
+    }
+
+    /// Whether its successes say nothing, since what it stores does not read back.
+    pub fn spoils_copies(&self, worker: WorkerId) -> bool {
+        self.lately_spoiled(worker) >= SPOILED_MIN
+    }
+
+    fn lately_spoiled(&self, id: WorkerId) -> u32 {
+        let Worker { spoiled, spoiled_at, .. } = self.workers[id];
+        let lasts = SPOILED_FOR.saturating_mul(spoiled).min(SPOILED_FOR_MAX);
+        if self.now <= spoiled_at + lasts { spoiled } else { 0 }
     }
 
     /// Whether its disk was full when it last tried to store something, or it has failed time after time.

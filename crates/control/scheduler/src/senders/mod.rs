@@ -119,6 +119,8 @@ struct SplitState {
     readers: Vec<WorkerId>,
     /// The workers that receivers were last told to pull it from, the best first.
     sources: FewWorkers,
+    /// How often, in this pass, a source that delivers has been left out of those.
+    sources_dropped: u8,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -179,6 +181,7 @@ impl Senders {
                 barred: Vec::new(),
                 readers: Vec::new(),
                 sources: FewWorkers::new(),
+                sources_dropped: 0,
             }));
         }
         if let Some(local_hot_sets) = &plan.local_hot_sets {
@@ -421,6 +424,7 @@ impl Senders {
             state.scans.clear();
             state.scanned_by.clear();
             state.sources.clear();
+            state.sources_dropped = 0;
         }
         self.workers.values_mut().for_each(|sender| sender.scans = 0);
         (self.scanned_splits, self.scanned_bytes, self.downloaded_bytes) = (0, 0.0, 0.0);

@@ -15,6 +15,9 @@ use crate::shares::Shares;
 /// Sizes are most of a packed list, which a new leader sends to every worker. A pull takes hundreds of the splits of
 /// a list that is longer than this, so their mean size serves as well.
 const EXACT_SIZES_MAX: usize = 1 << 16;
+/// Two slow holders each seem the better while the other is busy. So pulls of a split are broken off only this often
+/// for a holder that delivers, or none would ever end.
+const SOURCES_DROPPED_MAX: u8 = 4;
 
 impl Senders {
     pub(super) fn list_sources(&mut self, at: usize, view: View, shares: &Shares) {
@@ -37,8 +40,13 @@ impl Senders {
         // Leaving a bad source out makes receivers give up the pulls that are stuck on it.
         if let Some(&first) = sources.first().filter(|&&first| is_good(first)) {
             let is_needed = self.workers[first].is_unreachable_for_some;
-            sources
-                .retain(|&mut worker| is_good(worker) || (is_needed && view.fleet.is_live(worker)));
+            let is_in_use = |it| state.sources.contains(&it) && view.fleet.delivers(it);
+            let may_drop = state.sources_dropped < SOURCES_DROPPED_MAX;
+            sources.retain(|&mut it| {
+                is_good(it) || (is_needed && view.fleet.is_live(it)) || (is_in_use(it) && !may_drop)
+            });
+            let is_dropped = |it: &WorkerId| is_in_use(*it) && !sources.contains(it);
+            state.sources_dropped += u8::from(state.scanned_by.iter().any(is_dropped));
         }
         if is_withheld {
             sources.clear();

@@ -18,7 +18,6 @@ from rig import (
     case,
     cluster,
     end,
-    known_issue,
     patience,
     preloading,
     stall_timeout,
@@ -237,7 +236,6 @@ def a_file_that_a_join_found_changed_is_read_again_after_a_restart() -> str | No
 
 
 @case
-@known_issue("B708", "the workers store")
 def files_move_to_new_workers_while_a_dead_one_is_not_retired() -> str | None:
     for number in range(30):
         write(f"rows/{number}.parquet", pad=[random.randbytes(1000) for _ in range(1000)])

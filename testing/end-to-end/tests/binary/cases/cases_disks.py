@@ -101,7 +101,6 @@ def an_insert_commits_though_both_holders_of_a_file_are_full() -> str | None:
 
 
 @case
-@known_issue("B700", "the join", is_a_race=True)
 def a_slow_disk_gets_the_copies_that_another_keeps_spoiling() -> str | None:
     with joinable(3, rows=10_000) as nodes:
         nodes.kill("w1")
@@ -120,7 +119,6 @@ def a_slow_disk_gets_the_copies_that_another_keeps_spoiling() -> str | None:
 
 
 @case
-@known_issue("B701", "the refresh exited", is_a_race=True)
 def a_refresh_commits_though_two_disks_each_hang_on_one_file() -> str | None:
     with joinable(5, rows=45_000) as nodes:
         nodes.must(*JOIN, "--refresh")
@@ -206,7 +204,6 @@ def a_burst_of_appends_to_one_table_does_not_fail_a_load_of_another() -> str | N
 
 
 @case
-@known_issue("B732", "the slow disk has written", is_a_race=True)
 def a_load_of_two_files_does_not_wait_for_one_slow_disk() -> str | None:
     for number in range(2):
         write(f"rows/{number}.parquet", pad=[random.randbytes(1000) for _ in range(10_000)])

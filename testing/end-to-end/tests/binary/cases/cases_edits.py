@@ -259,7 +259,6 @@ def the_leased_versions_of_a_table_still_share_its_files_after_a_retirement() ->
 
 
 @case
-@known_issue("B880", "kept replacing its table", is_a_race=True)
 def an_append_that_waits_for_a_rack_does_not_fail_the_others_of_its_table() -> str | None:
     write("t/0.parquet", k=[0])
     append = ["sql", "SELECT 1::BIGINT AS k", "--into=t", "--append", "--json"]

@@ -36,8 +36,7 @@ def cut_off_the_leader(nodes: Nodes) -> str:
 
 @case
 def a_refresh_that_cannot_be_planned_fails_though_its_leaders_keep_changing() -> str | None:
-    """A standstill is carried from leader to leader, for two stall timeouts in all. The job may have
-    committed in an earlier epoch, so it cannot fail until its table answers: its client exits with 3."""
+    """A standstill is carried from leader to leader, for two stall timeouts in all."""
     refresh = ["join", "t", "t", "--on=k", "--into=s3://lake/out/", "--refresh"]
     write("rows/0.parquet", k=range(10))
     with bucket() as lake, cluster(2, env=lake.env) as nodes:
@@ -48,7 +47,7 @@ def a_refresh_that_cannot_be_planned_fails_though_its_leaders_keep_changing() ->
         client = nodes.begin(*refresh, "--stall-timeout=8s", "--job-id=night", "--json")
         for _ in range(7):
             nodes.leader()
-            if until(lambda: "no answer from the store" in str(nodes.json("job", "night")), 5):
+            if until(lambda: nodes.json("job", "night").get("state") in ("failed", "unknown"), 5):
                 ended = end(client)
                 return unless(ended.code in (1, 3), f"the refresh {ended}")
             nodes.kill("c0")

@@ -35,7 +35,6 @@ from rig import (
     case,
     cluster,
     end,
-    known_issue,
     run,
     stall_timeout,
     unless,
@@ -292,7 +291,6 @@ def a_worker_serves_s3_with_a_certificate_that_can_sign_no_other() -> str | None
 
 
 @case
-@known_issue("B709", "dropped or replaced", is_a_race=True)
 def an_export_ends_beside_inserts() -> str | None:
     for number in range(24):
         pad = [random.randbytes(1000) for _ in range(500)]

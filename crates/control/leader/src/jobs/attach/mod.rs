@@ -391,6 +391,10 @@ impl Attach {
     }
 
     /// Whether it has segments under its job's own name.
+    pub fn copies_shown(&self) -> u64 {
+        self.replicating.as_ref().map_or(0, |it| it.shown_max as u64)
+    }
+
     pub fn is_storing(&self) -> bool {
         self.replicating.is_some()
     }

@@ -46,7 +46,7 @@ pub(super) struct Replicating {
     /// The version from which the stores have tried to link.
     earlier: Option<JobId>,
     /// The most that the stores have had at once, with a point for each copy and another for its reading.
-    shown_max: usize,
+    pub shown_max: usize,
     next_survey_at: Duration,
     /// Some file that lacked a copy at the last survey.
     short: Option<SegmentId>,
