@@ -231,6 +231,10 @@ fn act(world: &mut World) {
             world.nights.files.remove(&path);
         }
         2 | 3 => {
+            // With its old size and an old time on another worker, it looks like rot that was moved there.
+            let is_moved =
+                hosts.iter().any(|&it| !world.nights.images[it].files.contains_key(&path));
+            world.nights.may_doubt |= kind == 3 && is_moved;
             change(world, &|disk, now| match kind {
                 2 => disk.overwrite(&path, new.clone(), now),
                 // It was staged long ago.

@@ -183,6 +183,30 @@ fn a_recovery_remembers_the_worker_to_which_a_file_was_moved() {
 }
 
 #[test]
+fn accepted_deletions_do_not_speak_for_another_owner() {
+    let (cluster, shell) = thinned();
+    fs::remove_dir_all(cluster.input_dir(0).join("scans")).unwrap();
+    let [lost, former] = [0, 1].map(|it| address(&cluster, it));
+    let attach = format!("{ATTACH} --accept-input {lost} --accept-deletions {former}");
+    restore(&shell, &cluster.input_dir(2).join("scans"), 0..1);
+    assert_eq!(shell.json(&attach)["rows"], 12_000);
+}
+
+#[test]
+fn rot_passes_for_no_rewrite_on_the_worker_to_which_its_file_is_moved() {
+    let (cluster, shell, folder) = with_one_owner(3);
+    let (own, moved) = (file(&folder, 0), file(&cluster.input_dir(1).join("scans"), 0));
+    let (mut bytes, modified) =
+        (fs::read(&own).unwrap(), own.metadata().unwrap().modified().unwrap());
+    bytes[100] ^= 1;
+    fs::create_dir_all(moved.parent().unwrap()).unwrap();
+    fs::write(&moved, bytes).unwrap();
+    File::open(&moved).unwrap().set_modified(modified).unwrap();
+    delete(&folder, 0..1);
+    shell.fails(ATTACH, 1, &["`scans/0.parquet` has changed"]);
+}
+
+#[test]
 fn files_expire_with_no_flag_after_one_of_their_owners_has_retired() {
     let (cluster, shell) = cluster(4);
     place_scans(&cluster, &shell, "scans", [&[0, 1]; 3]);

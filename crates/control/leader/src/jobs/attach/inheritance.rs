@@ -180,7 +180,7 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
             let mut witnesses = replica.owners.iter().chain(now.iter().flat_map(|it| &it.holders));
             if now.is_some_and(|it| it.stats.checksum == file.stats.checksum)
                 || !is_selected(path)
-                || witnesses.any(|&it| (self.absence_at)(it) == Absence::Deleted)
+                || now.is_some() && witnesses.any(|&it| (self.absence_at)(it) == Absence::Deleted)
             {
                 continue;
             }
@@ -215,7 +215,8 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
             return Err(doubt_of_deletion(&self.roster[owner].address, owners.share(owner), path));
         }
         // With no managed copy there is nothing to keep, and nothing that the commit would delete.
-        if !gone.is_empty() && (gone.len() == replica.owners.len() || has_no_copy) {
+        let words = gone.len() + self.owners_with(Absence::Deleted, replica).len();
+        if words > 0 && (words == replica.owners.len() || has_no_copy) {
             return Ok(None);
         }
         // One that is down may yet give its word. One that has another disk never will.
@@ -241,9 +242,15 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
         };
         let changes =
             Vec::from_iter(gone.iter().filter(|it| now.holders.contains(it)).filter_map(change));
-        // If no owner has it, it was moved and written, or put back from a backup.
+        // If no owner has it, it was moved and written, or moved with its rot, or put back from a backup.
+        let mut states = now.holders.iter().filter_map(|&it| self.state(now, it));
+        let is_written = is_resized
+            || states.any(|state| {
+                gone.iter().all(|&it| owners.is_modified_since_attach(it, path, state))
+            });
         let is_moved = || {
-            !gone.is_empty()
+            is_written
+                && !gone.is_empty()
                 && gone.len() == replica.owners.len()
                 && gone.iter().all(|&it| !now.holders.contains(&it) && owners.has_deleted(it, path))
         };

@@ -32,15 +32,16 @@ pub(super) fn leaving(
         }
         left += 1;
         let replica = replicas.of(file);
-        let heirs = successor.into_iter().flat_map(|it| &it.holders);
+        let is_given_up = match successor {
+            Some(heir) => replica.owners.iter().chain(&heir.holders).any(is_accepted),
+            None => !replica.owners.is_empty() && replica.owners.iter().all(is_accepted),
+        };
         // Until the stores are searched, only its owners tell whether a recovered file has needed a managed copy.
         let may_have_copy = || {
             !has_searched_stores(earlier, cluster)
                 && !catalog.roster().spreads(replicas.rule, replica.owners.iter().copied())
         };
-        if (!replica.stores.is_empty() || may_have_copy())
-            && !replica.owners.iter().chain(heirs).any(is_accepted)
-        {
+        if (!replica.stores.is_empty() || may_have_copy()) && !is_given_up {
             files.push(position);
             bytes += file.stats.bytes;
         }

@@ -88,6 +88,11 @@ impl<'a> Owners<'a> {
         })
     }
 
+    /// For a copy that this owner's file has become on another worker.
+    pub fn is_modified_since_attach(&self, owner: WorkerId, path: &str, now: FileState) -> bool {
+        self.all_file_systems(owner, path, |it| now.modified_at > it.landmark.changed_at)
+    }
+
     /// What the owner's disk shows about a file that has other bytes now. `is_another` if its mark or its size has changed.
     pub fn change(&self, owner: WorkerId, path: &str, now: FileState, is_another: bool) -> Change {
         let written_at = now.modified_at.max(now.inode.born_at);
