@@ -227,7 +227,9 @@ def a_file_that_a_join_found_changed_is_read_again_after_a_restart() -> str | No
         nodes.must(*attach)
         about = os.stat(FIRST)
         os.mkdir(f"markers/misread-{about.st_ino}-{about.st_mtime_ns % 10**9}")
-        awaited(lambda: "attach" in nodes.outcome(*join, "--stall-timeout=5s").error)
+        awaited(
+            lambda: nodes.outcome(*join, "--stall-timeout=5s").get("error_kind") == "file_changed"
+        )
         nodes.take_down("w0")
         nodes.add("w0", env=misreading)
         nodes.must(*attach)
@@ -262,10 +264,9 @@ def a_change_of_mode_does_not_let_rot_pass_for_a_rewrite() -> str | None:
         os.mkdir(f"rotten-{about.st_ino}-{about.st_mtime_ns % 10**9}")
         awaited(lambda: os.chmod(FIRST, 0o640) or os.stat(FIRST).st_ctime_ns > about.st_ctime_ns)
         attach = nodes.outcome(*ATTACH)
-        return unless(
-            attach.code or not attach["replicated"]["copied_files"],
-            "the attach took the rotten bytes",
-        )
+        if attach.code:
+            return unless("is damaged" in attach.error, f"the attach {attach}")
+        return unless(not attach["replicated"]["copied_files"], "the attach took the rotten bytes")
 
 
 @case

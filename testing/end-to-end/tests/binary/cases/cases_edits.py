@@ -188,7 +188,7 @@ def an_insert_leaves_a_table_its_rule_for_copies() -> str | None:
     write("t/0.parquet", k=range(100))
     with cluster(4, worker_flags=lambda name: ["--rack", "a" if name < "w2" else "b"]) as nodes:
         nodes.must("load", "t", "t")
-        nodes.outcome("sql", "INSERT INTO t VALUES (100)", "--copies-across=machines")
+        nodes.must("sql", "INSERT INTO t VALUES (100)", "--copies-across=machines")
         rule = nodes.tables()["t"]["redundancy"]
         return unless(rule == "two_racks", f"the whole table's rule is now {rule}")
 

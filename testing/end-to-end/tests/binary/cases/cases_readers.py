@@ -325,7 +325,7 @@ def a_leased_version_of_a_dropped_table_is_not_served_after_a_restore() -> str |
         nodes.must("attach", "t", "t", "--replace")
         back_up(nodes, "c0")
         nodes.must("drop", "t")
-        awaited(lambda: status(s3.get_object, **file) != 200)
+        awaited(lambda: status(s3.get_object, **file) == 400)
         nodes.kill("c0")
         restore("c0")
         nodes.start("c0")

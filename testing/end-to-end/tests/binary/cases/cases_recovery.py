@@ -72,6 +72,8 @@ def recover_from_that_worker_alone(nodes: Nodes) -> None:
 def undoes_the_delete(nodes: Nodes) -> str | None:
     """Only disks that are gone knew that half of `t` was deleted, so `recover` must ask."""
     recovery = nodes.outcome("recover", "--stall-timeout=15s")
+    if recovery.code and recovery.get("error_kind") != "choice_needed":
+        raise Missed(f"recover has not got as far as the disks: it {recovery}")
     rows = None if recovery.code else nodes.tables()["t"]["rows"]
     return unless(recovery.code, f"recover {recovery}, and `t` has {rows} rows")
 
@@ -132,8 +134,9 @@ def a_drop_is_not_forgotten_by_disks_that_are_too_new_to_know_of_it() -> str | N
         for name in "w0", "w1", "w2":
             nodes.start(name)
         recovery = nodes.outcome("recover")
-        is_back = recovery.code == 0 and "t" in nodes.tables()
-        return unless(not is_back, f"recover {recovery}, and `t` is back")
+        if recovery.code:
+            return unless(recovery.get("error_kind") == "choice_needed", f"recover {recovery}")
+        return unless("t" not in nodes.tables(), "`t` is back")
 
 
 @case
@@ -292,6 +295,8 @@ def of_two_opposite_choices_at_once_only_one_succeeds() -> str | None:
         versions = [it["version"] for it in disputes[0]["versions"]]
         choices = [nodes.begin("recover", "--choose", it, "--json") for it in versions]
         codes = [end(it).code for it in choices]
+        if all(codes):
+            raise Missed(f"the choices exited {codes}")
         return unless(any(codes), f"both choices exited 0, and left {list(nodes.tables())}")
 
 
@@ -414,7 +419,8 @@ def a_late_worker_stops_a_restored_cluster_that_has_been_recovered_without_it() 
         late = nodes.address("w0")
         awaited(
             lambda: (
-                nodes.outcome("tables").code or late in str(nodes.outcome("status").get("workers"))
+                "recover" in nodes.outcome("tables").error
+                or late in str(nodes.outcome("status").get("workers"))
             )
         )
         return undoes_the_delete(nodes)
