@@ -218,11 +218,10 @@ def copies(history, judged):
             continue
         current = history.current(read.table, read.begin, read.counted)
         losses = [fault for fault in history.faults if set(fault.destroys) & set(history.settings["racks"]) and fault.begin < read.counted and any(fault.end > exposed(version, fault) for version in current)]
-        if not current or any(version.request.command == "attach" for version in current) or any(fault.mended > read.begin for fault in losses) or not any(read.copies):
+        if not current or any(version.request.command == "attach" for version in current) or any(fault.mended > read.begin for fault in losses):
             continue
         judged["counts of copies"] += 1
-        if any("--refresh" in version.request.words for version in current):
-            read.copies = list(filter(None, read.copies))  # An export writes most files of such a table anew.
+        judged["counts of the copies of joins' results"] += current[-1].request.command == "join"
         if any(len(history.places("machines", holders)) < 2 for holders in read.copies) and current[-1] not in reported:
             reported.add(current[-1])
             losses = losses or [fault for fault in history.faults_during(current[-1].request.begin, read.counted) if fault.kind == "retirement"]
@@ -642,7 +641,7 @@ def report(path, show_all=False):
     print(f"Violations: {len(violations) or 'none'}." + " Only the first of each kind are shown above, unless with --all." * (not show_all and len(violations) > 2))
     for promise, rounds in by_promise.items():
         print(f"  {promise}: {tally(rounds)}")
-    if not history.events["end"] or not all(judged[name] for name in ("reads against DuckDB", "counts of copies", "jobs that had to succeed", "Delta and Iceberg versions against DuckDB")):
+    if not history.events["end"] or not all(judged[name] for name in ("reads against DuckDB", "counts of copies", "counts of the copies of joins' results", "jobs that had to succeed", "Delta and Iceberg versions against DuckDB")):
         print("NO VERDICT: the run was cut short, or some check had nothing to judge.")
         return 1 if violations else 2
     return 1 if violations else 0

@@ -228,11 +228,13 @@ class Client:
         if not folder.exists():
             return {}
         files = sorted(folder.glob("*.parquet"))
-        holders = self.cluster.holders(list(map(fingerprint, files)))
-        if table == REFRESHED and any(holders.values()):  # A file that the export has written anew can equal one of another table.
-            holders = self.cluster.holders(list(holders), self.ask(["describe", table])[1].get("version", "none"))
-        seen = {"fingerprints": list(holders), "copies": list(holders.values()), "counted": self.record.now()}
-        if before and table != REFRESHED:
+        copies = list(self.cluster.holders(list(map(fingerprint, files))).items()) if table[:-1] in ROWS_AT_MOST else []
+        if not any(workers for _, workers in copies):  # An export writes most files of a join's result anew.
+            listed = self.ask(["segments", table])[1]
+            copies = self.cluster.copies(listed.get("version"), [segment["bytes"] for segment in listed.get("segments", [])])
+        holders = dict(copies)
+        seen = {"fingerprints": list(holders), "copies": [workers for _, workers in copies], "counted": self.record.now()}
+        if before:
             seen |= {"searched": before[0], "copies_before": list(self.cluster.holders(holders, held=before[1]).values())}
         try:
             seen["found"] = digest(self.load.db.cursor().read_parquet(list(map(str, files))))

@@ -15,6 +15,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections import Counter, defaultdict
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -186,6 +187,26 @@ class Cluster:
         """For each of these files, the workers that store the same bytes and can open them."""
         held = held or self.held({int(wanted.partition("-")[0]) for wanted in fingerprints}, version)
         return {wanted: [worker for worker in self.workers if wanted in held[worker]] for wanted in fingerprints}
+
+    def held_throughout(self) -> dict[str, set[str]]:
+        """One search takes time, and can miss a moving file at both ends. The next one finds it."""
+        first, second = self.held(), self.held()
+        return {worker: first[worker] | second[worker] for worker in self.workers}
+
+    def copies(self, version: str, sizes: list[int]) -> list[tuple[str, list[str]]]:
+        """The fingerprint and the holders of each of a version's files. It searches twice, as `held_throughout` does."""
+        found = defaultdict[tuple[str, str], set[str]](set)
+        for worker in self.workers * 2:
+            for path in self.stored(worker):
+                with suppress(OSError):
+                    if path.parent.name == version and path.stat().st_mode & 0o400:
+                        found[path.name, fingerprint(path)].add(worker)
+        files = []
+        for size, count in Counter(sizes).items():
+            # A damaged copy has the right size too, and so may the work of an attempt that lost.
+            alike = [(bytes_, sorted(holders)) for (_, bytes_), holders in found.items() if bytes_.startswith(f"{size}-")]
+            files += [*sorted(alike, key=lambda it: -len(it[1])), *[(f"{size}-lost", [])] * count][:count]
+        return files
 
     def start(self, *names):
         for name in random.sample(names, len(names)):

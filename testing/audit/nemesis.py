@@ -408,7 +408,7 @@ class Nemesis:
             time.sleep(0.002)
 
     def read_everything(self, client=None):
-        before = self.record.now(), self.cluster.held()
+        before = self.record.now(), self.cluster.held_throughout()
         with ThreadPoolExecutor(5) as pool:
             list(pool.map(lambda table: (client or self.operator).export(table, before), TABLES + self.results))
 

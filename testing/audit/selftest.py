@@ -225,6 +225,7 @@ STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "P25 the status has no leader": lambda s: s.ask("status", {"workers": []}),
     "P26 a join ends with its client": lambda s: s.join("k", RESULT, code=-9).kill_the_client().job("k", "cancelled"),
     "P27 a file is on one machine": lambda s: s.read(RESULT, copies=[["w0", "w1"], ["w2"]]),
+    "P27 no worker has the file of a result that was read": lambda s: s.read(RESULT, copies=[[]]),
     "P27 a file is on two workers of one machine": lambda s: s.read(RESULT, copies=[["w0", "w8"]]),
     "a file is on one machine before its repair": lambda s: s.fault("w0", kind="wipe").read(RESULT, copies=[["w1"]]),
     "P27 a join commits a copy that was lost while it ran": lambda s: s.during_a_join(RESULT, lambda s: s.fault("w0", kind="wipe", seconds=0.5).wait(3).job("k", "running")).read(RESULT, copies=[["w1"]]),

@@ -60,7 +60,7 @@ fn refreshes_agree_with_duckdb_after_rewritten_inputs_damaged_results_and_crashe
 
 #[test]
 fn a_refresh_follows_rewritten_files_and_changed_lookups_while_workers_are_killed() {
-    passes("refresh", "--only untidy --histories 4 --nights 2");
+    passes("refresh", "--only untidy --histories 6 --nights 2");
 }
 
 #[test]
