@@ -16,6 +16,7 @@ from cases_lake import bucket
 from rig import (
     Missed,
     Nodes,
+    awaited,
     case,
     cluster,
     end,
@@ -45,9 +46,16 @@ def a_refresh_that_cannot_be_planned_fails_though_its_leaders_keep_changing() ->
         nodes.must(*refresh)
         lake.fault = lambda request: time.sleep(3600)
         client = nodes.begin(*refresh, "--stall-timeout=8s", "--job-id=night", "--json")
+
+        def state() -> str | None:
+            """The refusal of a job that does not exist yet is `failed` too, but names no kind."""
+            job = nodes.json("job", "night")
+            return job["state"] if "kind" in job else None
+
+        awaited(state)
         for _ in range(7):
             nodes.leader()
-            if until(lambda: nodes.json("job", "night").get("state") in ("failed", "unknown"), 5):
+            if until(lambda: state() in ("failed", "unknown"), 5):
                 ended = end(client)
                 return unless(ended.code in (1, 3), f"the refresh {ended}")
             nodes.kill("c0")
