@@ -18,6 +18,7 @@ from rig import (
     case,
     cluster,
     end,
+    known_issue,
     patience,
     preloading,
     stall_timeout,
@@ -304,6 +305,46 @@ def a_new_worker_on_a_shared_input_is_no_second_copy_whatever_was_touched() -> s
         shutil.rmtree("shared/scans")
         table = nodes.read("scans", stall_timeout(5))
         return unless(table and len(table) == 3, "the table has lost its managed copies")
+
+
+@case
+@known_issue("B1035", "took the rotten bytes")
+def rot_passes_for_no_rewrite_when_its_file_is_copied_back_with_its_times() -> str | None:
+    land(0, 0, rows=1000)
+    land(0, 1)
+    with cluster(2) as nodes:
+        nodes.must(*ATTACH)
+        flip_a_bit(shutil.copy2(FIRST, "aside.parquet"))
+        os.remove(FIRST)
+        shutil.copy2("aside.parquet", FIRST)
+        attach = nodes.outcome(*ATTACH)
+        if attach.code == 0:
+            return "the attach took the rotten bytes"
+        return unless("has changed" in attach["error"], f"the attach {attach}")
+
+
+@case
+@known_issue("B1036", "has no copy on a worker that is up")
+def a_rotten_copy_of_a_file_that_has_expired_does_not_hold_up_a_retirement() -> str | None:
+    land(0, 0, rows=1000)
+    land(0, 1)
+    with cluster(3) as nodes:
+        nodes.must(*ATTACH)
+        (copy,) = copies_of(FIRST, nodes.workers).values()
+        flip_a_bit(copy)
+        os.remove(FIRST)
+        nodes.must(*ATTACH)
+        awaited(lambda: not any(any(nodes.holders(it)) for it in nodes.tables() if it != "scans"))
+        retirement = nodes.outcome("retire", nodes.address("w2"), stall_timeout(10))
+        return unless(retirement.code == 0, f"retire {retirement}")
+
+
+def flip_a_bit(path: str | Path) -> None:
+    """Keeps the file's time of modification, as rot does."""
+    about, data = os.stat(path), bytearray(Path(path).read_bytes())
+    data[1000] ^= 1
+    Path(path).write_bytes(data)
+    os.utime(path, ns=(about.st_atime_ns, about.st_mtime_ns))
 
 
 def land_after(earlier: str, name: str) -> None:

@@ -335,6 +335,10 @@ cases! {
     the_files_that_left_a_table_go_after_seven_days_and_no_sooner,
     an_attach_that_lacks_room_names_the_drop_that_makes_some,
     the_files_that_left_a_table_wait_for_its_reader_and_outlast_a_recovery_meanwhile,
+    // B1035
+    rot_passes_for_no_rewrite_when_its_file_is_copied_back_with_its_times,
+    // B1036
+    a_rotten_copy_of_a_file_that_has_expired_does_not_hold_up_a_retirement,
     // B835
     the_oldest_partition_may_expire_after_a_change_of_its_mode,
     // B836
