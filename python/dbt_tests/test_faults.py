@@ -256,6 +256,19 @@ def test_a_night_is_there_once_whatever_its_pre_hook_clears(project: Project, cl
     assert project.rows("log").count((2,)) == 1
 
 
+def test_a_pre_hook_that_deletes_no_row_does_not_hide_a_repeat(project: Project) -> None:
+    late = f"{project.schema}.late"
+    hooks = ["update {{ this }} set is_checked = true", f"insert into {late} values (1)"]
+    config = f"materialized='incremental', post_hook={hooks}"
+    config += ", pre_hook='delete from {{ this }} where day < 0'"
+    project.write("models/log.sql", f"{{{{ config({config}) }}}} select 2 as day, false is_checked")
+    project.client.sql("SELECT 1 AS day, true AS is_checked", into=f"{project.schema}.log")
+    project.run("run", succeeds=False)
+    project.client.sql("SELECT 0 AS n", into=late)
+    project.run("run")
+    assert project.rows("log") == [(1, True), (2, True)]
+
+
 @pytest.mark.parametrize(("command", "column"), [("run", "0.5::double"), ("retry", "now()")])
 def test_a_repeat_is_known_though_its_rows_would_differ(
     project: Project, command: str, column: str

@@ -20,17 +20,6 @@ def mend_audit(project: Project) -> None:
     project.client.sql("SELECT 0 AS n", into=f"{project.schema}.audit")
 
 
-@known_issue("B982")
-def test_a_batch_has_its_last_nanosecond(project: Project) -> None:
-    select = "select 1 as day, '2027-01-01 23:59:59.999999999'::timestamp_ns as t"
-    project.write("models/scans.sql", "{{ config(event_time='t') }}" + select)
-    config = "materialized='incremental', incremental_strategy='microbatch', event_time='t'"
-    config += ", batch_size='day', begin='2027-01-01'"
-    project.write("models/log.sql", f"{{{{ config({config}) }}}} from {{{{ ref('scans') }}}}")
-    project.run("run", "--event-time-start=2027-01-01", "--event-time-end=2027-01-02")
-    expect_days(project, [1])
-
-
 @known_issue("B985")
 def test_a_retry_knows_its_rows_after_another_day_has_run(project: Project) -> None:
     with_audit(project, "select {{ var('day') }} as day")

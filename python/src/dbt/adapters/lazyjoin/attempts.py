@@ -165,14 +165,21 @@ class Attempt:
 
     def _has_hook_changed_table(self, token: str) -> bool:
         """Whether a later run's pre-hook has, and so may have deleted the attempt's rows."""
-        jobs = self._session.client.jobs(_JOBS_LISTED_MAX)
-        last = next((it for it in jobs if (it.table, it.state) == (self._table, "committed")), None)
-        if last and not last.id.startswith(self._session.prefix_for(None)):
+        session = self._session
+        for job in session.client.jobs(_JOBS_LISTED_MAX):
+            if (job.table, job.state) != (self._table, "committed"):
+                continue
+            if job.id.startswith(session.prefix_for(token)):
+                return False
+            if session.client.job(job.id).details.get("changed_rows") == 0:
+                continue
+            if job.id.startswith(session.prefix_for(None)):
+                return True
             raise DbtRuntimeError(
-                f"an unfinished run has written these rows, but job `{last.id}` has changed the "
+                f"an unfinished run has written these rows, but job `{job.id}` has changed the "
                 f"table since; to write them again, drop the tables `{self._table}__dbt_*` first"
             )
-        return last is not None and not last.id.startswith(self._session.prefix_for(token))
+        return False
 
     def _tokens_with_rows(self) -> set[str]:
         start, names = self.rows_of(""), (it.name for it in self._session.client.tables())

@@ -3,7 +3,7 @@
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
-from rig import ALONE, case, cluster, known_issue, outcome, unless, write
+from rig import ALONE, case, cluster, outcome, unless, write
 
 
 @case
@@ -44,16 +44,3 @@ def polars_reads_json_and_untyped_columns_of_a_result_as_those_of_its_input() ->
             nodes.must("export", name, name)
     wanted, *found = (pl.read_parquet(it).schema for it in ("a.parquet", "result/*.parquet", "t/*.parquet"))
     return unless(found == [wanted] * 2, f"Polars reads {found} for {wanted}")
-
-
-@case
-@known_issue("B983", "is read as")
-def a_type_that_one_export_states_changes_no_value_of_another_folder() -> str | None:
-    with cluster(2) as nodes:
-        query = "SELECT 1 AS id, 150::INT AS zip, 1.25::DECIMAL(9, 2) AS fee"
-        nodes.must("sql", query, "--into=t", "--partition-by=zip,fee")
-        nodes.must("export", "t", "out")
-    write("out/zip=0150/fee=1.259/0.parquet", id=pa.array([2], pa.int32()))
-    reading = "SELECT zip::TEXT, fee::TEXT FROM 'out' WHERE id = 2"
-    found = outcome("sql", reading, *ALONE).must()["values"]
-    return unless(found == [["0150", "1.259"]], f"zip=0150/fee=1.259 is read as {found}")

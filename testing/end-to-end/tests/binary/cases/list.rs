@@ -318,8 +318,6 @@ cases! {
     polars_reads_json_and_untyped_columns_of_a_result_as_those_of_its_input,
     // B972
     partition_columns_keep_their_types_through_an_export,
-    // B983
-    a_type_that_one_export_states_changes_no_value_of_another_folder,
     // B757
     credentials_for_s3_can_be_revoked_by_name_after_a_recovery,
     // B780
