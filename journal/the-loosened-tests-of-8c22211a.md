@@ -14,6 +14,8 @@ A review listed 27 tests that had become looser before 8c22211a. This is each on
 | The `results` oracle for a replicated attach, ab43c529 | Each holder must have shown its copy to this job, and a lost copy counts for 25 s. Simulated users delete files. |
 | The `copies` oracle, ab43c529 | A trim needs a reading of those very bytes, from the last 25 s. |
 | Seed 85000396, a345efa8 | The script `moves-outlast-the-settling` pins it. The oracle now allows a third copy of a file that is moving. |
+| Three failing seeds, edf3ff86 | `seeds.rs` pins them. Two must hold with eight timings, and 60100147 is an expected failure of A8. |
+| The extra order, cd3b4d47 | Its two seeds are pinned, 600000297 as an expected failure of N4. The hand-over of a full disk was not looked at. |
 | `gives_back`, 07e7c95c; a sender's memory, 365b8889; `verification.rs`, 9284a9bd; the audit's cuts, 484e46e9 | These had been mended by 8c22211a. |
 
 The audit now searches the disks twice where it counts a result or looks before a read, and takes a copy that either search found. One search can miss a moving file at both ends. A lack that ends between the two is not seen.
@@ -22,9 +24,7 @@ The audit now searches the disks twice where it counts a result or looks before 
 
 | Test, and the commit that loosened it | Today |
 |---|---|
-| The liveness oracle's first readings, 9284a9bd | **Looser still:** a second check of that oracle now takes them for progress too. A refresh that crawls on one slow disk passes, which is the known issue A8. |
-| Three failing seeds, edf3ff86 | [They were read](the-last-check-and-the-moves.md), and none is pinned. 60100147 still failed then, as A8. |
-| The extra order, cd3b4d47 | No record shows that anyone has looked at the three runs that failed. |
+| The liveness oracle's first readings, 9284a9bd | **Looser still:** a second check of that oracle now takes them for progress too, and repairs of its table count for an edit. A refresh that crawls on one slow disk passes, which is the known issue A8. |
 | The liveness oracle's surplus copies, ab43c529 | As it was, but for moving files. |
 | The `results` oracle's links and cells, 9284a9bd and 1ffcc210 | As it was. A new oracle holds edits against one serial order. |
 | The `readings` oracle, 78310dac | It times a pass by each link's own reading, and still allows the slowest answer. |
