@@ -17,7 +17,7 @@
 
 The first and third are from what is known of those readers, and were not run.
 
-**Fix.** `export` works out what `load` would guess. If that differs from the table, it adds one Parquet file with no rows, whose footer states the types (`schema/folder_types.rs`). `load`, `attach` and joins use a stated type if all files that state it agree, and every folder's value fits it.
+**Fix.** `export` works out what `load` would guess. If that differs from the table, it adds one Parquet file with no rows, whose footer states the types (`schema/folder_types.rs`). `load`, `attach` and joins use a stated type if all files that state it agree, and every folder's value would be written the same again (B983).
 
 **Test.** `partition_columns_keep_their_types_through_an_export`.
 

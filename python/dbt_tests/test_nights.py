@@ -196,6 +196,25 @@ def test_a_batch_reads_and_replaces_the_same_times_of_text(project: Project) -> 
     assert project.rows("m") == [(it,) for it in times]
 
 
+def test_the_last_nanosecond_of_a_batch_is_its_own(project: Project) -> None:
+    rows = ", ".join(
+        f"({it}, '2027-01-0{it} 23:59:59.999999999'::timestamp_ns)" for it in (1, 2, 3)
+    )
+    project.write(
+        "models/scans.sql", f"{{{{ config(event_time='t') }}}} from (values {rows}) v(n, t)"
+    )
+    config = (
+        "incremental_strategy='microbatch', event_time='t', batch_size='day', begin='2027-01-01'"
+    )
+    incremental(project, "m", config, "select * from {{ ref('scans') }}")
+    project.write("models/days.sql", "select n from {{ ref('m') }}")
+    for start, end in (1, 4), (2, 3):
+        project.run(
+            "run", f"--event-time-start=2027-01-0{start}", f"--event-time-end=2027-01-0{end}"
+        )
+        assert project.rows("days") == [(1,), (2,), (3,)]
+
+
 def test_a_view_that_becomes_batches_keeps_every_batch_and_no_old_row(project: Project) -> None:
     project.write("models/m.sql", "select date '2026-01-01' as day")
     project.run("run")

@@ -94,9 +94,19 @@ class LazyjoinRelation(BaseRelation):
 
     def _render_event_time_filtered(self, event_time_filter: EventTimeFilter) -> str:
         """dbt compares with bare text, which a column of text would meet as text."""
-        time = f"cast({event_time_filter.field_name} as timestamptz)"
-        bounds = ((">=", event_time_filter.start), ("<", event_time_filter.end))
-        return " and ".join(f"{time} {sign} timestamptz '{at}'" for sign, at in bounds if at)
+        column, start, end = (
+            event_time_filter.field_name,
+            event_time_filter.start,
+            event_time_filter.end,
+        )
+        # The first lets files be skipped, but rounds nanoseconds. The second cuts them off.
+        near, exact = f"cast({column} as timestamptz)", f"cast({column} as text)::timestamptz"
+        bounds = ((">", ">=", start), ("<", "<", end))
+        return " and ".join(
+            f"{near} {inside}= '{at}' and ({near} {inside} '{at}' or {exact} {sign} '{at}')"
+            for inside, sign, at in bounds
+            if at
+        )
 
     def _parts(self) -> list[str]:
         """A name that dbt does not quote is in lower case, as its cache of relations expects."""

@@ -1,5 +1,7 @@
 """What `export` writes is read back as the table was."""
 
+import os
+
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -44,3 +46,28 @@ def polars_reads_json_and_untyped_columns_of_a_result_as_those_of_its_input() ->
             nodes.must("export", name, name)
     wanted, *found = (pl.read_parquet(it).schema for it in ("a.parquet", "result/*.parquet", "t/*.parquet"))
     return unless(found == [wanted] * 2, f"Polars reads {found} for {wanted}")
+
+
+@case
+def a_type_that_one_export_states_changes_no_value_of_another_folder() -> str | None:
+    with cluster(2) as nodes:
+        query = "SELECT 1 AS id, 150::INT AS zip, 1.25::DECIMAL(9, 2) AS fee"
+        nodes.must("sql", query, "--into=t", "--partition-by=zip,fee")
+        nodes.must("export", "t", "out")
+    write("out/zip=0150/fee=1.259/0.parquet", id=pa.array([2], pa.int32()))
+    reading = "SELECT zip::TEXT, fee::TEXT FROM 'out' WHERE id = 2"
+    found = outcome("sql", reading, *ALONE).must()["values"]
+    return unless(found == [["0150", "1.259"]], f"zip=0150/fee=1.259 is read as {found}")
+
+
+@case
+def the_types_that_one_export_states_change_no_value_of_another() -> str | None:
+    os.mkdir("lake")
+    with cluster(2) as nodes:
+        for night, values in enumerate(["150::INT, 1.25::DECIMAL(9, 2)", "'0150', '1.259'"]):
+            query = f"FROM (VALUES (1, {values})) t(id, zip, fee)"
+            nodes.must("sql", query, "--into=t", "--replace", "--partition-by=zip,fee")
+            nodes.must("export", "t", f"lake/night={night}")
+        nodes.must("load", "back", "lake")
+        found = nodes.must("sql", "SELECT zip, fee FROM back ORDER BY night")["values"]
+    return unless(found == [["150", "1.25"], ["0150", "1.259"]], f"the table has {found}")

@@ -316,6 +316,8 @@ cases! {
     a_restarted_worker_reads_a_file_once_however_many_versions_name_it,
     // B968
     polars_reads_json_and_untyped_columns_of_a_result_as_those_of_its_input,
+    // B983
+    the_types_that_one_export_states_change_no_value_of_another,
     // B972
     partition_columns_keep_their_types_through_an_export,
     // B757
