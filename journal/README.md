@@ -398,20 +398,27 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 
 ## Decisions behind the fixes of 8c22211a
 
-- [A net under the attach: a design that is not built](a-net-under-the-attach.md)
+- [A net under the attach](a-net-under-the-attach.md)
 - [Binding a statement to its table](binding-a-statement-to-its-table.md)
 - [Checking files as they are served](checking-served-files.md)
+- [Where the manual of 8c22211a contradicted itself](contradictions-in-the-manual.md)
+- [A kept file is copied under the name that it has](copies-under-their-present-names.md)
 - [Edits take turns, and keep what they have written](edits-take-turns.md)
 - [A table has one history](lineage.md)
+- [Ninety nights](ninety-nights.md)
 - [Proving that a worker reaches its catalog's server](proving-a-catalogs-server.md)
 - [Taking over a dbt run](taking-over-a-dbt-run.md)
 - [The tests that changed with the fixes of 8c22211a](tests-changed-with-the-fixes-of-8c22211a.md)
 - [The first full run of the fixes of 8c22211a](the-first-full-run-of-the-fixes-of-8c22211a.md)
+- [A job's high-water mark](the-high-water-mark.md)
+- [The loosened tests of 8c22211a](the-loosened-tests-of-8c22211a.md)
+- [The seeds that hung (U20, U21 and A8)](the-seeds-that-hung.md)
 - [The table owns its columns](the-table-owns-its-columns.md)
 - [What an attach may conclude](what-an-attach-may-conclude.md)
 
 ## The bugs of 8c22211a
 
+- [B491: a job failed as stuck while its copies waited behind repairs](bug-b491-copies-behind-repairs.md)
 - [B533: a job into a store never ended while the whole quorum kept restarting](bug-b533-restarts-hid-a-standstill.md)
 - [B600: a repeated append exited with 0, and its rows were not in the table](bug-b600-repeat-confirmed-rows-that-were-gone.md)
 - [B601: `drop` exited with 0, and the table kept its rows](bug-b601-drop-left-the-table.md)
@@ -428,7 +435,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B612: `recover` calls an attached table lost if one of its files has moved](bug-b612-recover-loses-a-moved-attachment.md)
 - [B613: the repeat of a `DELETE` that a recovery had undone said `committed`](bug-b613-repeat-confirmed-an-undone-delete.md)
 - [B614: two opposite choices at once left a table without its name](bug-b614-two-choices-unnamed-a-table.md)
-- [B615: `recover` waits for a worker that has retired](bug-b615-recover-waits-for-a-retired-worker.md)
+- [B615: `recover` waited for a worker that had retired](bug-b615-recover-waits-for-a-retired-worker.md)
 - [B616: a `DELETE` of no row failed a rival `UPDATE`](bug-b616-idle-delete-failed-a-rival.md)
 - [B617: a flipped bit passed for a rewrite](bug-b617-rot-passed-for-a-rewrite.md)
 - [B618: one owner spoke for all](bug-b618-one-owner-spoke-for-all.md)
@@ -472,7 +479,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B656: `now()` was refused for a column of milliseconds](bug-b656-valid-updates-were-refused.md)
 - [B657: `AND` did not guard a JSON field across tables](bug-b657-json-was-not-guarded.md)
 - [B658: `IGNORE NULLS` was refused after a function's call](bug-b658-ignore-nulls-after-a-call.md)
-- [B659: an `INSERT` reports no `changed_rows`](bug-b659-an-insert-has-no-changed-rows.md)
+- [B659: an `INSERT` reported no `changed_rows`](bug-b659-an-insert-has-no-changed-rows.md)
 - [B660: the `--memory` that a long `string_agg` named would not do](bug-b660-a-memory-that-would-not-do.md)
 - [B661: `--replace` through the wrong server took a sound table for damaged](bug-b661-a-sound-table-taken-for-damaged.md)
 - [B662: one catalog's files went to another's server](bug-b662-one-catalog-got-anothers-server.md)
@@ -512,17 +519,17 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B696: computed columns had no size, so one task took a whole table](bug-b696-computed-columns-had-no-size.md)
 - [B697: a repair copied each leased version apart](bug-b697-leased-versions-filled-the-disks.md)
 - [B698: beside a full and a slow disk, a commit took one step a minute](bug-b698-a-commit-took-one-step-a-minute.md)
-- [B699: after a loss, a very slow disk reads back while its last copies wait](bug-b699-nothing-is-copied-from-a-dying-disk.md)
-- [B700: a disk that writes wrong bytes gets every copy if the other target is slow](bug-b700-a-spoiling-disk-gets-every-copy.md)
-- [B701: two disks that each hang on one file can fail a commit](bug-b701-two-hanging-files-fail-a-commit.md)
+- [B699: after a loss, a very slow disk read back while its last copies waited](bug-b699-nothing-is-copied-from-a-dying-disk.md)
+- [B700: a disk that wrote wrong bytes got every copy if the other target was slow](bug-b700-a-spoiling-disk-gets-every-copy.md)
+- [B701: two disks that each hung on one file could fail a commit](bug-b701-two-hanging-files-fail-a-commit.md)
 - [B702 (also B490): no edit while both holders of one file were full](bug-b702-an-edit-beside-two-full-disks.md)
 - [B703: short scratch fails a hot key in one row group](bug-b703-a-hot-key-in-one-row-group.md)
 - [B704: many dictionaries of short codes pass the bound on memory](bug-b704-dictionaries-of-short-codes.md)
 - [B705: a join of 49,000 columns can be failed as stuck](bug-b705-many-columns-fail-as-stuck.md)
 - [B706: with no cluster, many files pass the bound on memory](bug-b706-many-files-with-no-cluster.md)
 - [B707: a row under the limit is refused if its struct is the key](bug-b707-a-long-struct-as-a-key.md)
-- [B708: a dead worker stops rebalancing](bug-b708-a-dead-worker-stops-rebalancing.md)
-- [B709: an `export` fails beside a trickle of inserts](bug-b709-an-export-beside-inserts.md)
+- [B708: a dead worker stopped rebalancing](bug-b708-a-dead-worker-stops-rebalancing.md)
+- [B709: an `export` failed beside a trickle of inserts](bug-b709-an-export-beside-inserts.md)
 - [B710: a burst of appends made a load of another table exit with 3](bug-b710-a-burst-held-up-other-tables.md)
 - [B711: a wide join's result is refused as an input](bug-b711-a-wide-result-is-refused.md)
 - [B712: an incremental night can cost more than `--replace`](bug-b712-an-incremental-night-costs-more.md)
@@ -537,8 +544,8 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B721: compacted files are read every night, until something changes](bug-b721-compacted-files-are-read-every-night.md)
 - [B730: an append takes a table out of its second rack](bug-b730-an-append-changes-the-rule-of-its-table.md)
 - [B731: a leader that was cut off from two holders failed an append](bug-b731-only-joins-hand-the-lead-over.md)
-- [B732: a load of a few files waits for one slow disk](bug-b732-a-small-load-waits-for-a-slow-disk.md)
-- [B733: a repeat that finds its commit reports no `changed_rows`](bug-b733-a-repeat-loses-changed-rows.md)
+- [B732: a load of a few files waited for one slow disk](bug-b732-a-small-load-waits-for-a-slow-disk.md)
+- [B733: a repeat that found its commit reported no `changed_rows`](bug-b733-a-repeat-loses-changed-rows.md)
 - [B734: a join that advanced failed at the fourth cut of its leader](bug-b734-three-hand-overs-for-good.md)
 - [B740: a Polars frame has no rows if its query reads none of its columns](bug-b740-a-polars-frame-with-no-columns.md)
 - [B741: the Spark plugin commits false bounds to Iceberg](bug-b741-false-bounds-in-iceberg-from-spark.md)
@@ -547,19 +554,19 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B744: an appended table's export was rounded or unreadable in pandas](bug-b744-an-export-whose-files-differ.md)
 - [B750: `recover` takes an ephemeral worker for the lost stable one whose address it has](bug-b750-an-ephemeral-worker-passes-for-a-lost-one.md)
 - [B751: a backup from before the first worker hides blank disks from `recover`](bug-b751-an-early-backup-hides-blank-disks.md)
-- [B752: after `recover`, the repeat of a write to Delta or Iceberg advises a new id](bug-b752-a-repeat-into-a-store-after-recover.md)
-- [B753: after a restore, a dropped table's leased version is served again](bug-b753-a-restored-lease-serves-a-dropped-table.md)
+- [B752: after `recover`, the repeat of a write to Delta or Iceberg advised a new id](bug-b752-a-repeat-into-a-store-after-recover.md)
+- [B753: after a restore, a dropped table's leased version was served again](bug-b753-a-restored-lease-serves-a-dropped-table.md)
 - [B754: a leased version of an attached table blocks `retire`](bug-b754-a-lease-blocks-a-retirement.md)
 - [B755: a change in part gives the whole table that job's rule for copies](bug-b755-an-edit-changes-the-rule-for-copies.md)
 - [B756: draining holders did not stay for an append to their table](bug-b756-a-drain-leaves-an-append.md)
 - [B757: after `recover`, S3 credentials still work but cannot be revoked by name](bug-b757-recover-forgets-s3-credentials.md)
 - [B770: a spoilt managed copy was not made again](bug-b770-a-spoilt-copy-was-not-made-again.md)
-- [B780: a `TIMETZ` loses its `+00` as text (open)](bug-b780-a-time-with-a-zone-as-text.md)
-- [B781: the least 64-bit timestamp is taken for `-infinity` (open)](bug-b781-the-least-timestamp.md)
-- [B790: an exact copy of the bucket passes for the catalog's server (open)](bug-b790-an-exact-copy-of-the-bucket.md)
-- [B800 (open): a new `dbt run` repeats the append of a failed run](bug-b800-a-new-dbt-run-repeats-an-append.md)
-- [B801 (open): a validated dbt append cannot filter by `NOT IN`](bug-b801-validate-with-not-in.md)
-- [B802 (open): a dbt unit test cannot stand in for a `location`](bug-b802-a-unit-test-of-a-location.md)
+- [B780: a `TIMETZ` lost its `+00` as text](bug-b780-a-time-with-a-zone-as-text.md)
+- [B781: the least 64-bit timestamp was taken for `-infinity`](bug-b781-the-least-timestamp.md)
+- [B790: an exact copy of the bucket passed for the catalog's server](bug-b790-an-exact-copy-of-the-bucket.md)
+- [B800: a new `dbt run` repeated the append of a failed run](bug-b800-a-new-dbt-run-repeats-an-append.md)
+- [B801: a validated dbt append could not filter by `NOT IN`](bug-b801-validate-with-not-in.md)
+- [B802: a dbt unit test could not stand in for a `location`](bug-b802-a-unit-test-of-a-location.md)
 - [B820: Python's `on={...}` was cut at an equals sign in its left key](bug-b820-a-pair-of-keys-cut-in-the-wrong-place.md)
 - [B821: `to_polars()` failed on a tensor column](bug-b821-a-tensor-column-in-polars.md)
 - [B822: pandas rounds a statement's integers if one is null](bug-b822-computed-integers-in-pandas.md)
@@ -573,9 +580,9 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B836: a staged partition passes for damage](bug-b836-a-staged-partition-passes-for-damage.md)
 - [B837: a search during an attach failed an ordinary expiry](bug-b837-a-search-during-an-attach.md)
 - [B840: after an upgrade, an append that had been compacted was called replaced](bug-b840-an-earlier-compaction-disowned-an-append.md)
-- [B841: a restart hides that the coordinators came back from an early backup](bug-b841-a-restart-hides-a-restored-catalog.md)
+- [B841: a restart hid that the coordinators had come back from an early backup](bug-b841-a-restart-hides-a-restored-catalog.md)
 - [B850: a wide `MERGE` was refused](bug-b850-a-wide-merge-was-refused.md)
-- [B851: a computed duration keeps its number in a table of another unit (open)](bug-b851-a-computed-duration-keeps-its-number.md)
+- [B851: a computed duration kept its number in a table of another unit](bug-b851-a-computed-duration-keeps-its-number.md)
 - [B852: `nullif(t.k, 1)` was not the group `nullif(k, 1)`](bug-b852-a-group-with-a-qualified-column.md)
 - [B853: a boolean among grouping sets kept `HAVING` whole](bug-b853-a-boolean-group-kept-having-whole.md)
 - [B854: an `OR` with a JSON field or `abs` lost its keys](bug-b854-an-or-lost-its-keys.md)
@@ -583,20 +590,77 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B860: a worker's proof outlived its catalog's move](bug-b860-a-proof-outlived-a-move.md)
 - [B861: a probe in another kind of store refused a sound table](bug-b861-a-probe-in-another-store.md)
 - [B862: an old probe vouched for a copy of the bucket](bug-b862-a-copy-had-an-old-probe.md)
-- [B863: a catalog that fails to create any table stalls jobs into those that exist (open)](bug-b863-a-probe-that-always-fails.md)
+- [B863: a catalog that failed to create any table stalled jobs into those that exist](bug-b863-a-probe-that-always-fails.md)
 - [B864: jobs at once took each other's probes for another server](bug-b864-a-rivals-drop-of-the-probe.md)
 - [B870: after a retry that skipped a model, the next added its rows again](bug-b870-a-retry-that-skips-a-model.md)
 - [B871: a new night was taken for a repeat, and its rows were left out](bug-b871-a-night-taken-for-a-repeat.md)
 - [B872: the fix of B673 broke models that had worked](bug-b872-dbt-misread-names.md)
-- [B880: one stuck append makes the others of its table fail](bug-b880-a-stuck-append-fails-the-others.md)
-- [B881: a small append waits while a large one makes lost copies again](bug-b881-a-small-append-waits-for-copies.md)
-- [B890: a `cancel` of no job exits with 3 if the lead changes under it](bug-b890-a-cancel-of-no-job-is-in-doubt.md)
+- [B880: one stuck append made the others of its table fail](bug-b880-a-stuck-append-fails-the-others.md)
+- [B881: a small append waited while a large one made lost copies again](bug-b881-a-small-append-waits-for-copies.md)
+- [B890: a `cancel` of no job exited with 3 if the lead changed under it](bug-b890-a-cancel-of-no-job-is-in-doubt.md)
+- [B891: a case's wait never waited, and it hung in CI](bug-b891-a-wait-that-never-waited.md)
+- [B900: an upgrade put an input of empty folders in doubt](bug-b900-an-upgrade-doubted-empty-folders.md)
+- [B901: a statement could read only the files that had left its table](bug-b901-a-statement-read-the-files-that-left.md)
+- [B902: a removed disk stopped the attach of other tables](bug-b902-a-removed-disk-stopped-other-tables.md)
+- [B910: `recover` brought back a table that an earlier release had dropped](bug-b910-an-old-drop-is-forgotten.md)
+- [B911: after `recover`, an append from 20,000 chosen ids ago ran again](bug-b911-an-old-append-runs-again.md)
+- [B920: a join whose reading back outlasted every leader never ended](bug-b920-a-join-read-back-for-ever.md)
+- [B921: an append that lacked a file did not fail in time](bug-b921-moves-kept-a-stuck-append-alive.md)
+- [B922: an append fails if only a worker that serves nobody has a file of its result](bug-b922-an-append-keeps-an-unreachable-result.md)
+- [B923: `simulate scale` panicked if a share outgrew its scratch](bug-b923-a-projection-in-passes-panicked.md)
+- [B930: a new table was created empty before its join, if its catalog forbade a probe](bug-b930-a-new-table-is-empty-during-its-join.md)
+- [B931: statements refused three kinds of Delta table that Spark changes](bug-b931-delta-tables-that-no-statement-changed.md)
+- [B932: a statement could not put a UUID where an append did](bug-b932-an-insert-of-a-uuid-into-delta.md)
+- [B940: Spark's direct read failed on a map with sorted keys](bug-b940-a-map-with-sorted-keys-in-spark.md)
+- [B941: the retry of a microbatch `--full-refresh` left only the retried batches](bug-b941-a-retry-of-batches-replaced-the-others.md)
+- [B942: a hook's `CREATE OR REPLACE` in another case made a second table](bug-b942-a-hook-made-a-second-table.md)
+- [B943: a model with `tables` among its `job_options` failed on its second night](bug-b943-job-options-tables-on-the-second-night.md)
+- [B954: a recut on slow disks is failed as stuck](bug-b954-a-recut-is-failed-as-stuck.md)
+- [B955: each leased version has its files read apart](bug-b955-leased-versions-are-read-apart.md)
+- [B960: after a killed `dbt retry`, the next one appends again](bug-b960-a-killed-retry-appends-twice.md)
+- [B961: `dbt retry` repeats the append of a killed run](bug-b961-a-retry-after-a-killed-run.md)
+- [B962: `dbt retry` merges again, and repeats hooks](bug-b962-a-retry-merges-again.md)
+- [B963: a dbt model's new column erases a rival's rows](bug-b963-a-new-column-erases-a-rivals-rows.md)
+- [B964: a `nullif` among the groups kept an `if` from its group](bug-b964-nullif-hides-if.md)
+- [B965: a seed's codes and long numbers change](bug-b965-a-seeds-values-change.md)
+- [B966: a column called `current_depot` makes a new run append again](bug-b966-a-column-passes-for-the-clock.md)
+- [B967: a microbatch model loses its rows if its time is text](bug-b967-a-microbatch-loses-text-days.md)
+- [B968: Polars reads JSON as bytes, and a column of nulls as integers](bug-b968-polars-reads-other-types.md)
+- [B970: a file that was moved to its managed copy's worker is dropped](bug-b970-a-moved-file-has-no-new-owner.md)
+- [B971: `recover` forgets a replicated file's later owners](bug-b971-recover-forgets-later-owners.md)
+- [B972: `export` and `load` change partition values](bug-b972-an-export-loses-partition-types.md)
+- [B973: restored holders had their last copies deleted](bug-b973-restored-holders-lose-kept-files.md)
+- [B974: new workers on a shared input count as second copies](bug-b974-new-workers-on-a-shared-input.md)
+- [B975: `recover` deleted a table that was made after going back a release](bug-b975-going-back-and-forward-again.md)
+- [B976: a former owner speaks for one that retired before the upgrade](bug-b976-an-owner-that-retired-before-the-upgrade.md)
+- [B977: a drop that an earlier release had recovered passed for a replacement](bug-b977-a-recovered-drop-passes-for-a-replacement.md)
+- [B978: a damaged file that a leased version shares keeps its name](bug-b978-a-damaged-link-keeps-its-name.md)
+- [B980: a new run appended a sum of doubles again](bug-b980-a-sum-of-doubles-was-appended-twice.md)
+- [B981: a rerun's pre-hook erased the night, and no run could write it again](bug-b981-a-pre-hook-erased-the-night.md)
+- [B982: a microbatch rounds nanoseconds into the next batch](bug-b982-a-batch-rounds-nanoseconds.md)
+- [B983: the type that an export states changes the values of other folders](bug-b983-a-stated-type-changes-other-folders.md)
+- [B984: `dbt retry` did not know its note if `--vars` had a date](bug-b984-a-retry-with-a-date-among-its-variables.md)
+- [B985: `dbt retry` appends a day again once another day has run](bug-b985-a-retry-after-another-day.md)
+- [B986: a new `dbt run` adds the same rows again if they pass the model's filter](bug-b986-the-same-rows-pass-a-filter.md)
+- [B987: accepted deletions spoke for another owner](bug-b987-one-owners-word-erased-a-file.md)
+- [B988: rot passed for a rewrite on another worker](bug-b988-rot-that-moved-to-another-worker.md)
+- [B989: a trim deleted the copies of a file that had left](bug-b989-a-trim-took-a-file-that-left.md)
+- [B990: accepted deletions on one worker accept a backup on another](bug-b990-a-former-owner-accepts-a-backup.md)
+- [B991: an attach of a URL keeps none of a replicated table's files](bug-b991-an-attach-of-a-url-keeps-nothing.md)
+- [B992: an accepted deletion outlasts its attach under a lease](bug-b992-a-lease-outlasts-an-accepted-deletion.md)
+- [B993: a retirement gives up a file that has left, while its version has a reader](bug-b993-a-retirement-loses-a-file-that-left.md)
+- [B994: a file that a log or a list names can be read in two versions](bug-b994-a-listed-file-is-not-pinned.md)
+- [B995: a repeat calls a later insert a replacement](bug-b995-an-insert-is-called-a-replacement.md)
 - [U1: a blank disk passed for a used one](bug-u1-a-blank-disk-passed-for-a-used-one.md)
 - [U2: a restored disk deleted the last copies of newer rows](bug-u2-a-restored-disk.md)
 - [U3: a new disk stopped being blank before it knew of earlier drops](bug-u3-a-new-disk-forgot-a-drop.md)
 - [U5: managed copies were not read back](bug-u5-managed-copies-were-not-read-back.md)
 - [U8: rows in a file with a side file's name](bug-u8-side-files-with-rows.md)
 - [U9: an unmounted disk was left out](bug-u9-an-unmounted-disk.md)
+- [U11: an attach skipped a file that was written through mapped memory](bug-u11-a-write-to-mapped-memory.md)
+- [U13: a served table's versions went back with the backup of a whole cluster](bug-u13-versions-go-back-with-a-backup.md)
+- [U17: every worker that served S3 could pose as any host](bug-u17-workers-held-the-s3-authority.md)
+- [U19: one reader could crowd out all others](bug-u19-one-reader-crowds-out-the-others.md)
 
 ## Decisions behind the fixes of 48ea14f5
 
