@@ -44,7 +44,9 @@ def polars_reads_json_and_untyped_columns_of_a_result_as_those_of_its_input() ->
         nodes.must("sql", "FROM t", "--into=t", "--append")
         for name in "result", "t":
             nodes.must("export", name, name)
-    wanted, *found = (pl.read_parquet(it).schema for it in ("a.parquet", "result/*.parquet", "t/*.parquet"))
+    wanted, *found = (
+        pl.read_parquet(it).schema for it in ("a.parquet", "result/*.parquet", "t/*.parquet")
+    )
     return unless(found == [wanted] * 2, f"Polars reads {found} for {wanted}")
 
 
