@@ -10,13 +10,13 @@ use arrow_array::types::{Date32Type, Decimal128Type};
 use arrow_cast::parse::{Parser, parse_decimal, string_to_datetime};
 use arrow_schema::DataType;
 use chrono::{DateTime, NaiveDate, NaiveDateTime};
-use lazyjoin_model::{PartitionValues, Scalar, Schema};
+use lazyjoin_model::{PartitionValues, Schema};
 use parquet::basic::{LogicalType, Repetition, TimeUnit, Type as Storage};
 use parquet::schema::types::Type;
 use percent_encoding::percent_decode_str;
 
 use crate::column::Column;
-use crate::schema::{self, Evolution, Field, Operand, Physical, ScalarType, SchemaError};
+use crate::schema::{self, Evolution, Field, Operand, Physical, SchemaError};
 
 const NULL: &str = PartitionValues::NULL;
 
@@ -86,7 +86,7 @@ pub fn add_partition_columns(
         }
         let values: BTreeSet<_> =
             partition_values.iter().filter_map(|own| of_folder(own, name)).collect();
-        let holds_all = |field: &Field| values.iter().all(|text| keeps_text(field, text));
+        let holds_all = |field: &Field| values.iter().all(|text| schema::keeps_text(field, text));
         if let Some(field) = stated.remove(name).filter(holds_all) {
             fields.push(field.with(name, true));
             continue;
@@ -111,19 +111,6 @@ pub fn add_partition_columns(
         _ => name.to_owned(),
     };
     Ok((schema, partition_values.iter().map(|own| own.renamed(kept_name)).collect()))
-}
-
-/// Whether the column's value for this folder would be written the same again. As an integer, `0150` would not.
-fn keeps_text(field: &Field, text: &str) -> bool {
-    let written = || {
-        let values = value(field, text).filter(|it| !it.nulls[0])?.values;
-        let scalar = ScalarType::of(&field.node)?.scalar(&values, values.words[0])?;
-        Some(
-            matches!(scalar, Scalar::Binary(_) | Scalar::Text(_))
-                || schema::scalar_text(&scalar)? == percent_decode_str(text).decode_utf8().ok()?,
-        )
-    };
-    text == NULL || written() == Some(true)
 }
 
 /// The columns that a table's files store, without those that [`add_partition_columns`] gave these values.

@@ -8,13 +8,15 @@ use std::sync::Arc;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use lazyjoin_model::{PartitionValues, Schema};
+use lazyjoin_model::{PartitionValues, Scalar, Schema};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{FileMetaData, KeyValue};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
+use percent_encoding::percent_decode_str;
 
-use super::{Field, Operand, decode, encode};
+use super::{Field, Operand, ScalarType, decode, encode, scalar_text};
+use crate::partition_values::value;
 use crate::{add_partition_columns, without_partition_columns};
 
 /// Its value is a [`Schema`] in Base64.
@@ -59,4 +61,17 @@ pub(crate) fn take_folder_types(fields: &mut [Field]) -> HashMap<String, Field> 
         first.take_if(|it| it.node != column.node);
     }
     agreed.into_iter().filter_map(|(name, it)| Some((name, it?.rewritten()))).collect()
+}
+
+/// Whether the column's value for this folder would be written the same again. As an integer, `0150` would not.
+pub(crate) fn keeps_text(field: &Field, text: &str) -> bool {
+    let written = || {
+        let values = value(field, text).filter(|it| !it.nulls[0])?.values;
+        let scalar = ScalarType::of(&field.node)?.scalar(&values, values.words[0])?;
+        Some(
+            matches!(scalar, Scalar::Binary(_) | Scalar::Text(_))
+                || scalar_text(&scalar)? == percent_decode_str(text).decode_utf8().ok()?,
+        )
+    };
+    text == PartitionValues::NULL || written() == Some(true)
 }

@@ -67,7 +67,7 @@ pub(crate) use evolution::Evolution;
 pub use evolution::{evolved_column, unify};
 pub use fitting::{Fitting, partition_columns};
 pub use folder_types::folder_types_file;
-pub(crate) use folder_types::take_folder_types;
+pub(crate) use folder_types::{keeps_text, take_folder_types};
 pub use identity::{ColumnIdentity, column_identities};
 pub use in_place::InPlace;
 pub(crate) use key::{
