@@ -318,6 +318,7 @@ cases! {
     polars_reads_json_and_untyped_columns_of_a_result_as_those_of_its_input,
     // B983
     the_types_that_one_export_states_change_no_value_of_another,
+    a_type_that_one_export_states_changes_no_value_of_another_folder,
     // B972
     partition_columns_keep_their_types_through_an_export,
     // B757
