@@ -11,12 +11,13 @@ from typing import Any
 
 import duckdb
 import numpy as np
+import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
-from harness import PARCELS, Cluster, children, frozen, wait_until, write
+from harness import PARCELS, Cluster, ShownError, children, frozen, known_issue, wait_until, write
 
 from lazyjoin import BadInputError, Client, FailedError, Table
 from lazyjoin._command import Run
@@ -260,6 +261,17 @@ def test_pandas_does_not_round_computed_integers_beside_a_null(cluster: Cluster)
     for frame in cluster.client.read("computed").to_pandas(), united.to_pandas():
         assert [int(it) for it in frame["n"].dropna()] == [2**53 + 1]
         assert frame["small"].dtype == "float64"
+
+
+@known_issue("B1032")
+def test_pandas_does_not_round_an_index_beside_a_null(cluster: Cluster, tmp_path: Path) -> None:
+    frame = pd.DataFrame({"k": [1], "id": [2**53 + 1]}).set_index("id")
+    frame.to_parquet(tmp_path / "0.parquet", index=True)
+    cluster.client.load("indexed", tmp_path / "0.parquet")
+    joined = cluster.client.query("FROM range(1, 3) r(k) LEFT JOIN indexed USING (k)")
+    (found,) = joined.to_pandas().index.dropna()
+    if int(found) != 2**53 + 1:
+        raise ShownError(found)
 
 
 def test_a_filter_gives_only_its_rows_at_every_use(cluster: Cluster, big: pa.Table) -> None:
