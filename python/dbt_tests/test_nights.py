@@ -184,6 +184,15 @@ def test_keys_in_one_string_and_times_as_text(project: Project) -> None:
     assert (project.rows("keyed"), project.rows("batched")) == ([(1, 2)], [("2027-01-01",)])
 
 
+def test_a_bare_null_fits_a_column_of_dates(project: Project) -> None:
+    for night in ["1 as id, date '2027-01-01'", "2 as id, null"]:
+        incremental(project, "appended", "incremental_strategy='append'", f"select {night} as day")
+        incremental(project, "merged", "unique_key='id'", f"select {night} as day")
+        project.run("run")
+    for model in ["appended", "merged"]:
+        assert [(it, day and day.year) for it, day in project.rows(model)] == [(1, 2027), (2, None)]
+
+
 def test_a_batch_reads_and_replaces_the_same_times_of_text(project: Project) -> None:
     times = ["2027-01-01", "2027-01-02 00:00:00", "2027-01-02 01:00:00+02", "2027-01-02T12:00:00"]
     rows = ", ".join(f"('{it}')" for it in times)

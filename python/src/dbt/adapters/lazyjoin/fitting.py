@@ -43,6 +43,15 @@ class Fit:
     def new_rows(self, select: str) -> str:
         return _select(self.given, self.wanted, f"(\n{select}\n)")
 
+    def typed(self, select: str) -> str:
+        """All its columns, cast before they are stored. A stored bare NULL is an integer."""
+        casts = [
+            f"cast({quote(own.name)} as {it.dtype}) as {quote(own.name)}"
+            for it in self.wanted
+            if (own := _find(self.given, it)) and it.has_sql_type and own.dtype != it.dtype
+        ]
+        return f"select * replace ({', '.join(casts)}) from (\n{select}\n)" if casts else select
+
     def respelled(self, select: str) -> str:
         """For dbt's macros, which mind the case of a name."""
         names = [(_find(self.stored, it) or it).name for it in self.given]

@@ -31,6 +31,7 @@
       {% set query = adapter.with_values_for(this, query) %}
     {% endif %}
     {% set fit = lazyjoin_fit(query) if is_changed %}
+    {% set query = fit.typed(query) if is_changed and keeps_rows else query %}
     {% set written = adapter.begin_attempt(this, query, keeps_rows, not is_new, options) if adds_rows else query %}
     {% set checked = {'validate': none, 'max_unmatched': none} if keeps_rows else {} %}
     {% if written is none %}
