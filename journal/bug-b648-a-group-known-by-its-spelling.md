@@ -15,4 +15,4 @@ A `HAVING` stays whole if it could be a group, and the bounds of a `RANGE` have 
 
 **Cost.** Such a statement must spell its expression alike in both places. Case, brackets, a table's name and `::` for `CAST` do not count.
 
-**Left.** Of the 442, one pair differs. DuckDB does not take `extract(DOW FROM t)` for `extract(dow FROM t)`, and our parser keeps no trace of the case. We take it for the group, as standard SQL does.
+**Left.** Of the 442, one pair differs. DuckDB does not take `extract(DOW FROM t)` for `extract(dow FROM t)`, and our parser keeps no trace of the case. We take it for the group, as standard SQL does ([B1004](bug-b1004-the-case-of-a-dates-part.md)). A later test found [B1005](bug-b1005-a-group-within-an-operator.md).

@@ -32,13 +32,11 @@ impl Unit {
         Some(Unit { is_in_doubt: it.is_nullable(), ..Unit::new(it.name()) })
     }
 
-    /// The unit of a column that has values of both. A number in doubt has been scaled to fit the other.
+    /// The unit of a column that has values of both. Nothing shows whether a product was scaled to fit another unit.
     pub fn beside(self, other: Unit) -> Unit {
-        match (self.is_in_doubt, other.is_in_doubt) {
-            (true, false) => other,
-            (false, true) => self,
-            _ if self == other => self,
-            _ => Unit { is_in_doubt: true, ..Unit::new("several units") },
+        match self.name == other.name {
+            true => Unit { is_in_doubt: self.is_in_doubt && other.is_in_doubt, ..self },
+            false => Unit { is_in_doubt: true, ..Unit::new("several units") },
         }
     }
 }

@@ -104,6 +104,8 @@ pub struct Sorting {
 pub enum Sorted {
     /// The argument in the row that passes this test of its number, and of the count of arguments that are not null.
     Picked(Box<Template>),
+    /// The argument in the last row. The first of the opposite order would break ties as the first row does.
+    Last,
     /// All arguments, as text with this separator, or else as a list.
     Collected(Option<String>),
 }

@@ -29,16 +29,13 @@ impl Assignment {
             });
         };
         let source = &source.with(column.name(), source.is_nullable());
-        let mut own = column.allowing_nulls_of(source);
-        if own.metadata.units != source.metadata.units {
-            own = own.remembering([]);
-        }
+        let own = column.allowing_nulls_of(source);
         let mappings = map_result(&[own.with(own.name(), true)], std::slice::from_ref(source))?;
         if !source.means_what(column) {
             let (result, table) = (source.type_text(), column.type_text());
             return Err(LayoutError::Type { column: column.name().into(), result, table });
         }
-        let mut unknown = Vec::new();
+        let (mut own, mut unknown) = (own.counting_also(source, &mappings), Vec::new());
         for (leaf, mapping) in mappings.iter().enumerate() {
             let Some(from) =
                 mapping.as_ref().filter(|it| matches!(it.source, ValueSource::Stored(_)))

@@ -8,7 +8,10 @@ use lazyjoin_model::Schema;
 use lazyjoin_predicate::Unit;
 use serde::{Deserialize, Serialize};
 
-use super::{Field, LayoutError, Operand, SchemaError, Widening, decode, encode, unit_nanos};
+use super::{
+    Field, LayoutError, LeafMapping, Operand, SchemaError, ValueSource, Widening, decode, encode,
+    unit_nanos,
+};
 
 const DURATIONS: [TimeUnit; 4] =
     [TimeUnit::Second, TimeUnit::Millisecond, TimeUnit::Microsecond, TimeUnit::Nanosecond];
@@ -69,6 +72,25 @@ impl Field {
     pub(crate) fn remembering(mut self, units: impl IntoIterator<Item = Option<Unit>>) -> Field {
         self.metadata.units = Remembered::of(units);
         self
+    }
+
+    /// A table's column once it has the values of `source`. Its old ones still count what they did, so new ones of
+    /// another kind put its unit in doubt, and do not end it.
+    pub(super) fn counting_also(self, source: &Field, mappings: &[Option<LeafMapping>]) -> Field {
+        let (new, mut kept) = (source.units(), Vec::new());
+        for (leaf, (from, of_type)) in mappings.iter().zip(self.units_of_type()).enumerate() {
+            let old = self.metadata.units.at(leaf).filter(|_| of_type.is_none());
+            kept.push(old.map(|old| match from {
+                Some(LeafMapping { leaf, source: ValueSource::Stored(_) })
+                    if new[*leaf].as_ref() != Some(&old) =>
+                {
+                    let both = new[*leaf].iter().cloned().fold(old, Unit::beside);
+                    Unit { is_in_doubt: true, ..both }
+                }
+                _ => old,
+            }));
+        }
+        self.remembering(kept)
     }
 
     /// For each leaf, the unit that its type has, or else the one that it remembers.

@@ -64,17 +64,15 @@ impl Planner<'_> {
                     let collected = call(function, &value.arguments, &value.column.data_type);
                     value.arguments = vec![collected];
                 }
-                Sorted::Picked(test) => {
+                picked => {
+                    let (test, counted) = match picked {
+                        Sorted::Picked(test) => (Template::clone(test), &value.arguments[..]),
+                        _ => (Template::test("$0 = $1"), &[][..]),
+                    };
                     let number = call(WindowFunction::RowNumber, &[], &DataType::Int64);
-                    let count = call(
-                        WindowFunction::Aggregate("count".into()),
-                        &value.arguments,
-                        &DataType::Int64,
-                    );
-                    picks.push((
-                        value,
-                        Scalar::call(Template::clone(test), [(&number).into(), (&count).into()]),
-                    ));
+                    let count =
+                        call(WindowFunction::Aggregate("count".into()), counted, &DataType::Int64);
+                    picks.push((value, Scalar::call(test, [(&number).into(), (&count).into()])));
                 }
             }
         }

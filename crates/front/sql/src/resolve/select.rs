@@ -3,6 +3,7 @@
 //! `DISTINCT` becomes `GROUP BY`, and `DISTINCT ON` and `LIMIT` become tests of `row_number()`. So planning
 //! has only those two to deal with.
 
+use arrow_schema::DataType;
 use lazyjoin_model::WindowFunction;
 use sqlparser::ast::{
     Distinct, Expr, Fetch, GroupByExpr, LimitClause, OrderByKind, Query, Select, SelectItem,
@@ -188,7 +189,7 @@ impl Resolver<'_> {
         let mut order = self.order(query, &items, scope)?;
         let (skipped, limit) = query.map(limits).transpose()?.unwrap_or_default();
         let is_limited = skipped > 0 || limit.is_some();
-        let on = match distinct {
+        let mut on = match distinct {
             Some(Distinct::On(trees)) => {
                 trees.iter().map(|it| self.key(it, &items, scope)).collect()
             }
@@ -200,15 +201,19 @@ impl Resolver<'_> {
             return Err(crate::SqlError::Unsupported(part.into()));
         }
         let needs_order = is_limited || !on.is_empty();
-        let is_distinct = distinct == Some(&Distinct::Distinct);
+        let mut is_distinct = distinct == Some(&Distinct::Distinct);
         let is_selected = |it: &(Term, String)| items.iter().any(|item| item.1.sql == it.0.sql);
-        let inherited = match inherited {
-            // The keys say nothing of the order of a list's elements.
-            _ if calls.iter().any(|it| it.1) => inherited.without_keys(),
-            // `DISTINCT` groups the rows.
-            Order::Sorted(keys) if is_distinct && !keys.iter().all(is_selected) => Order::None,
-            _ => inherited,
-        };
+        // The keys say nothing of the order of a list's elements.
+        let inherited =
+            if calls.iter().any(|it| it.1) { inherited.without_keys() } else { inherited };
+        // Of equal rows the first stays in its place, and grouping them would lose its keys. Nested keys cannot be
+        // sorted, which must not refuse a statement that never reads the order.
+        let is_flat = |it: &(Term, String)| !matches!(it.0.data_type(), DataType::Struct(_));
+        let is_in_order = order.is_empty()
+            && (needs_order || yields_keys && inherited.keys().iter().all(is_flat));
+        if is_distinct && is_in_order && !inherited.keys().iter().all(is_selected) {
+            (is_distinct, on) = (false, items.iter().map(|it| it.1.clone()).collect());
+        }
         let passed_on = match order.is_empty() {
             true if needs_order => {
                 order = inherited.keys_for(if is_limited { "LIMIT" } else { "DISTINCT ON" })?;

@@ -124,13 +124,12 @@ impl Resolver<'_> {
         let scope = &Scope { groups: None, has_sets: false, ..scope.clone() };
         let value = self.value(value, scope)?;
         let (mut keys, mut order): (Vec<_>, Vec<_>) = keys.into_iter().map(parsed).unzip();
-        if name == "last" {
-            order.iter_mut().for_each(|it| *it = (!it.0, !it.1));
-        } else if name == "any_value" {
+        if name == "any_value" {
             keys.insert(0, self.call(Template::test("$0 IS NULL"), &[&value]));
             order.insert(0, (false, false));
         }
-        let sorting = Sorting { order, value: Sorted::Picked(Template::test("$0 = 1").into()) };
+        let first = Sorted::Picked(Template::test("$0 = 1").into());
+        let sorting = Sorting { order, value: if name == "last" { Sorted::Last } else { first } };
         let filter = call.filter.as_ref().map(|it| self.truth(it, scope)).transpose()?;
         let operands = [&value].into_iter().chain(&keys).collect();
         let picked =

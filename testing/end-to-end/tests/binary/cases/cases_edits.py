@@ -183,6 +183,46 @@ def a_computed_duration_gets_the_unit_of_its_table() -> str | None:
         return unless(seconds == [3600] * 20, f"the table has {seconds} seconds")
 
 
+def write_hours() -> None:
+    for name, unit, count in [("t", "ns", 10**9), ("new", "us", 10**6), ("coarse", "ms", 10**3)]:
+        write(f"{name}/0.parquet", wait=pa.array([3600 * count], pa.duration(unit)))
+
+
+@case
+def a_product_of_a_duration_stays_in_doubt_beside_another_unit() -> str | None:
+    write_hours()
+    with loaded("t", "new") as nodes:
+        for statement, code in [
+            ("UPDATE t SET wait = t.wait + new.wait * 2 FROM new", 2),
+            ("UPDATE t SET wait = coalesce(new.wait // 2, t.wait) FROM new", 2),
+            ("INSERT INTO t SELECT wait FROM t UNION ALL SELECT wait * 2 FROM new", 2),
+            ("UPDATE t SET wait = t.wait * 2 + t.wait + new.wait::BIGINT * 1000 FROM new", 0),
+        ]:
+            if (ended := nodes.outcome("sql", statement)).code != code:
+                return f"`{statement}` {ended}"
+        [[count]] = nodes.must("sql", "SELECT wait::BIGINT FROM t")["values"]
+        return unless(int(count) == 4 * 3600 * 10**9, f"the table has {count} nanoseconds")
+
+
+@case
+def a_stored_computed_duration_keeps_its_unit_through_changes() -> str | None:
+    write_hours()
+    with loaded("t", "new", "coarse") as nodes:
+        for change, code in [
+            (["FROM new", "--into=stored", "--append"], 0),
+            (["FROM coarse", "--into=stored", "--append"], 2),
+            (["INSERT INTO stored VALUES (0)"], 2),
+            (["UPDATE stored SET wait = 0 WHERE wait < 0"], 2),
+        ]:
+            nodes.must("sql", "SELECT abs(wait) AS wait FROM new", "--into=stored", "--replace")
+            nodes.must("sql", *change)
+            if (ended := nodes.outcome("sql", "FROM stored", "--into=t", "--append")).code != code:
+                return f"after `{change[0]}`, an append {ended}"
+        counts = nodes.must("sql", "SELECT wait::BIGINT FROM t")["values"]
+        seconds = [int(it) / 10**9 for [it] in counts]
+        return unless(seconds == [3600] * 3, f"the table has {seconds} seconds")
+
+
 @case
 def an_insert_leaves_a_table_its_rule_for_copies() -> str | None:
     write("t/0.parquet", k=range(100))

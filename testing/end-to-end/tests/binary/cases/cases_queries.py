@@ -7,7 +7,7 @@ from typing import Any
 
 import duckdb
 import pyarrow as pa
-from rig import ALONE, Outcome, arrow, case, outcome, unless, write
+from rig import ALONE, Outcome, arrow, case, known_issue, outcome, unless, write
 
 
 def table(name: str, query: str) -> None:
@@ -100,6 +100,54 @@ def an_order_that_comes_through_a_join_is_kept() -> str | None:
         f"SELECT * FROM (FROM {hidden} LIMIT 9) LIMIT 2",
         f"SELECT count(*) FROM (SELECT DISTINCT depot % 7 FROM {hidden} JOIN scans USING (depot) LIMIT 5)",
     )
+
+
+@case
+def a_distinct_keeps_the_order_of_its_subquery() -> str | None:
+    table("scans", "SELECT i // 2 AS depot, i * 7 % 40 AS kg, [i] AS tags FROM range(40) t(i)")
+    distinct = "SELECT DISTINCT depot FROM (FROM scans ORDER BY kg DESC)"
+    return difference(
+        f"{distinct} LIMIT 3",
+        f"FROM ({distinct}) LIMIT 3 OFFSET 12",
+        f"SELECT count(*), list(depot) FROM ({distinct})",
+        "FROM (SELECT DISTINCT depot FROM (FROM scans ORDER BY ALL))",
+    )
+
+
+@case
+def the_last_of_rows_that_tie_in_a_subquery_is_not_their_first() -> str | None:
+    table("scans", "SELECT i AS id, i % 2 AS day, nullif(i % 3, 2) AS lane FROM range(6) t(i)")
+    return difference(
+        "SELECT day, first(id) = last(id) FROM (FROM scans ORDER BY day) GROUP BY day",
+        "SELECT day, last(lane), last(id) FILTER (lane = 0) FROM (FROM scans ORDER BY id) GROUP BY day",
+    )
+
+
+@case
+def the_first_of_a_total_is_that_of_all_rows() -> str | None:
+    """DuckDB's optimizer takes it from any one group, so DuckDB is no witness here."""
+    table("scans", "SELECT i % 5 AS depot, i * 7 % 40 AS kg FROM range(40) t(i)")
+    rows = "(FROM scans ORDER BY kg DESC) GROUP BY ROLLUP (depot) HAVING depot IS NULL"
+    found = outcome("sql", f"SELECT first(kg), last(kg) FROM {rows}", *ALONE).must()["values"]
+    return unless([list(map(int, it)) for it in found] == [[39, 0]], f"the total has {found}")
+
+
+@case
+@known_issue("B1004", "and DuckDB")
+def the_case_of_a_dates_part_tells_it_from_a_group() -> str | None:
+    table("scans", "SELECT DATE '2027-01-01' AS seen")
+    groups = "ROLLUP (extract(dow FROM seen), seen)"
+    return difference(
+        f"SELECT extract(DOW FROM seen) FROM scans GROUP BY {groups}", may_refuse=True
+    )
+
+
+@case
+@known_issue("B1005", "and DuckDB")
+def a_not_in_is_computed_from_the_group_that_it_negates() -> str | None:
+    table("scans", "SELECT 1 AS lane")
+    groups = "ROLLUP (lane IN (1, 2), lane)"
+    return difference(f"SELECT lane NOT IN (1, 2) FROM scans GROUP BY {groups}", may_refuse=True)
 
 
 @case

@@ -177,6 +177,11 @@ cases! {
     a_geometry_as_text_is_not_its_bytes,
     // B652
     an_order_that_comes_through_a_join_is_kept,
+    a_distinct_keeps_the_order_of_its_subquery,
+    the_last_of_rows_that_tie_in_a_subquery_is_not_their_first,
+    the_first_of_a_total_is_that_of_all_rows,
+    the_case_of_a_dates_part_tells_it_from_a_group,
+    a_not_in_is_computed_from_the_group_that_it_negates,
     // B653
     an_append_of_other_ordered_categories_leaves_a_table_that_can_be_read,
     // B654
@@ -350,6 +355,8 @@ cases! {
     an_append_that_waits_for_a_rack_does_not_fail_the_others_of_its_table,
     // B851
     a_computed_duration_gets_the_unit_of_its_table,
+    a_product_of_a_duration_stays_in_doubt_beside_another_unit,
+    a_stored_computed_duration_keeps_its_unit_through_changes,
     // Guards, which held on release 0.1 too.
     a_write_to_the_log_commits_once_whatever_becomes_of_its_answer,
     a_job_id_commits_once_on_a_cluster_that_is_killed_at_the_write,
