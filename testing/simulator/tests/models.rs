@@ -194,10 +194,8 @@ fn slow_links_and_crashes_cost_little_with_tables_in_object_storage() {
 #[test]
 fn a_join_in_several_passes_can_be_projected() {
     let setting = Setting::parse("--workers 2 --gigabytes 1300").unwrap();
-    lazyjoin_asserts::known_issue("Projected passes", "scratch is ample", || {
-        let calm = project(setting, &Scenario::load("calm").unwrap(), 0.0, Duration::ZERO);
-        assert!(matches!(calm.outcome, Outcome::Committed(_)), "{calm}");
-    });
+    let calm = project(setting, &Scenario::load("calm").unwrap(), 0.0, Duration::ZERO);
+    assert!(matches!(calm.outcome, Outcome::Committed(_)), "{calm}");
 }
 
 /// The real leader places the copies. With so many files, free placement would use over 5% of the pairs.
