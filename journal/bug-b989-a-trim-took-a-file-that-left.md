@@ -6,8 +6,8 @@
 
 **Cause.** The whole version still counts the user's copies, and the cut one does not.
 
-**Fix.** No replicated version is trimmed once it has lost its name.
+**Fix.** The first fix began no trim of a replicated version that had lost its name. That left retirements ([B993](bug-b993-a-retirement-loses-a-file-that-left.md)), and a trim that was under way at the commit. B993's rule has replaced it: the catalog denies a trim that would retain the user's copy of a file that is leaving.
 
-**Test.** Only the finder's script was run. The project has no test of it yet.
+**Test.** `no_trim_takes_a_file_that_has_left_though_the_user_has_put_it_back`.
 
-**Cost.** A leased version keeps its surplus copies until the lease ends.
+**Cost.** None beyond that of B993.

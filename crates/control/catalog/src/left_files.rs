@@ -11,7 +11,7 @@
 
 use std::borrow::Cow;
 
-use lazyjoin_model::{Fact, JobId, Timestamp, fallback_name};
+use lazyjoin_model::{Fact, JobId, TableFile, Timestamp, WorkerId, fallback_name};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Tables, Version};
@@ -60,6 +60,16 @@ impl Tables {
     pub fn is_set_apart(&self, version: &Version) -> bool {
         let uncut = self.uncut.get(&version.table.job);
         uncut.map_or(version.kept_until().is_some(), |it| it.unconfirmed_at.is_none())
+    }
+
+    /// The holders that a repair, a trim or a retirement may count on. The user's copy of a file that is leaving
+    /// still serves readers, but the cut forgets it.
+    pub fn lasting_holders<'a>(&self, version: &'a Version, file: &'a TableFile) -> &'a [WorkerId] {
+        let uncut = self.uncut.get(&version.table.job).zip(version.replicas.as_ref());
+        let leaving = uncut
+            .map(|(uncut, replicas)| (&uncut.leaving.files, replicas.of(file)))
+            .filter(|(files, replica)| files.binary_search(&replica.position).is_ok());
+        leaving.map_or(&file.holders, |(_, replica)| &replica.stores)
     }
 
     /// The version as a recovery is to find it.

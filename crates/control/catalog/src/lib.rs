@@ -327,7 +327,8 @@ impl Catalog {
     /// as its table requires.
     pub fn are_enough_holders(&self, segment: SegmentId, retained: [WorkerId; 2]) -> bool {
         let Some(version) = self.tables.version(segment.job) else { return false };
-        let holds = |it| version.stored(segment).is_some_and(|file| file.holders.contains(it));
+        let holders = version.stored(segment).map(|it| self.tables.lasting_holders(version, it));
+        let holds = |it| holders.is_some_and(|all| all.contains(it));
         version.rule().is_some_and(|rule| self.roster.spreads(rule, retained))
             && retained.iter().all(|it| self.roster.stays(*it) && holds(it))
     }

@@ -37,7 +37,7 @@ pub struct Replicas {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Replica {
     /// In the table's files.
-    position: u32,
+    pub(crate) position: u32,
     /// The workers that have been seen with the file under their `--input`, though it may be gone now.
     /// It takes the word of all of them to show that the user has deleted it.
     pub owners: Vec<WorkerId>,
@@ -122,6 +122,11 @@ impl Replicas {
     pub fn share_a_disk(&self, file: &TableFile, workers: [WorkerId; 2]) -> bool {
         workers.iter().all(|&it| self.counts_on_input(file, it))
             && see_one_disk(&self.landmarks, file, workers)
+    }
+
+    /// Whether both saw this file on one disk, when they were last known to have it.
+    pub fn saw_one_disk(&self, file: &TableFile, workers: [WorkerId; 2]) -> bool {
+        see_one_disk(&self.landmarks, file, workers)
     }
 
     /// Whether the table counts the copy with this mark already, as that of another worker.

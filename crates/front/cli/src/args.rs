@@ -430,7 +430,7 @@ pub struct AttachArgs {
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = parse_address)]
     pub accept_input: Vec<Address>,
     /// State that you have deleted the files that these workers no longer have, so that their managed
-    /// copies go at once, and not after seven days
+    /// copies go once nothing reads the replaced version, and not after seven days
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = parse_address)]
     #[arg(requires = "replicate")]
     pub accept_deletions: Vec<Address>,

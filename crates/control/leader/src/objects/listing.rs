@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_catalog::JobCommand;
 use lazyjoin_model::{
     AttachOptions, Failure, FileStats, JobId, Location, Marks, Object, Origin, Summary, Table,
     TableFile, Url, WorkerId,
@@ -16,6 +15,7 @@ use super::hedged_request::HedgedRequest;
 use super::stamping::{BATCHES_PER_WORKER, Stamping};
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Decider, Proposer};
+use crate::jobs::attach::unreplicated;
 use crate::progress::stall_timer::StallTimer;
 use crate::schemas::{Schemas, evolution_warning};
 
@@ -238,14 +238,8 @@ impl Listing {
                 self.warnings.extend(evolution_warning(&table));
                 let (warnings, table_version) = (self.warnings.clone(), self.version);
                 let summary = Summary { warnings, table_version, ..Summary::default() };
-                cluster.log.conclude(
-                    self.job,
-                    JobCommand::Publish {
-                        table,
-                        summary: summary.into(),
-                        confirmations: Some(Default::default()),
-                    },
-                )
+                let command = unreplicated(table, summary, Default::default(), cluster.observer());
+                cluster.log.conclude(self.job, command)
             }
             Err(failure) => cluster.log.fail(self.job, failure),
         }

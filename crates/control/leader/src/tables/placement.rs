@@ -39,8 +39,11 @@ pub(super) fn shortages(cluster: Observer<'_>) -> (BTreeMap<SegmentId, Shortage<
     let (catalog, fleet) = (cluster.log.catalog(), cluster.fleet);
     let (roster, attainable) = (catalog.roster(), Attainable::now(cluster));
     let (mut shortages, mut is_any_short) = (BTreeMap::new(), false);
-    for (own_rule, ManagedFile { segment, file, .. }) in with_rules(catalog.tables().versions()) {
-        let holders = || file.holders.iter().copied().filter(|&it| counts(it, fleet));
+    for (own_rule, version, ManagedFile { segment, file, .. }) in
+        with_rules(catalog.tables().versions())
+    {
+        let lasting = catalog.tables().lasting_holders(version, file);
+        let holders = || lasting.iter().copied().filter(|&it| counts(it, fleet));
         let staying = || holders().filter(|&holder| roster.stays(holder));
         // The table's own rule comes first, since a second machine may have no room.
         let mut rules = [own_rule, attainable.demanded(own_rule)].into_iter();
@@ -64,7 +67,11 @@ pub(super) fn shortages(cluster: Observer<'_>) -> (BTreeMap<SegmentId, Shortage<
             true => Vec::from_iter(staying()),
             false if holders().any(|holder| fleet.delivers(holder)) => Vec::from_iter(holders()),
             // A disk that seems stalled may only be slow, and nobody else has the file.
-            false => file.holders.iter().copied().filter(|&it| fleet.delivers(it)).collect(),
+            false if lasting.iter().any(|&it| fleet.delivers(it)) => {
+                lasting.iter().copied().filter(|&it| fleet.delivers(it)).collect()
+            }
+            // Only the user has it. No source is a target, so one is named.
+            false => Vec::from_iter(file.holders.iter().copied().find(|&it| fleet.delivers(it))),
         };
         let leaver = holders().find(|&holder| !roster.stays(holder));
         let is_retiring = file.holders.iter().any(|it| roster.retiring().contains_key(it));
@@ -82,9 +89,10 @@ pub(super) fn counts(holder: WorkerId, fleet: &Fleet) -> bool {
 
 fn with_rules<'a>(
     versions: impl Iterator<Item = &'a Version>,
-) -> impl Iterator<Item = (Redundancy, ManagedFile<'a>)> {
+) -> impl Iterator<Item = (Redundancy, &'a Version, ManagedFile<'a>)> {
     let versions = versions.filter_map(|version| Some((version.rule()?, version)));
-    versions.flat_map(|(rule, version)| version.managed_files().map(move |file| (rule, file)))
+    versions
+        .flat_map(|(rule, version)| version.managed_files().map(move |file| (rule, version, file)))
 }
 
 /// One copy of a file goes from a full worker to an emptier one.
@@ -117,7 +125,7 @@ pub(super) struct Movable<'a> {
 /// A version that was replaced shares most of its bytes with the next, so only named ones count.
 pub(super) fn stored_bytes(cluster: Observer) -> BTreeMap<WorkerId, u64> {
     let (mut bytes, named) = (BTreeMap::new(), cluster.catalog().tables().all_named());
-    for (_, ManagedFile { file, stores, .. }) in with_rules(named.map(|it| it.1)) {
+    for (_, _, ManagedFile { file, stores, .. }) in with_rules(named.map(|it| it.1)) {
         stores.iter().for_each(|&it| *bytes.entry(it).or_default() += file.stats.bytes);
     }
     bytes

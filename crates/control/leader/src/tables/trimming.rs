@@ -121,9 +121,6 @@ impl Trimming {
         let versions = catalog.tables().versions().filter(|version| version.rule().is_some());
         // A join may be scanning the very copy that would go.
         let idle = versions.filter(|version| !catalog.jobs().is_reading(version.table.job));
-        // A replaced version may be about to keep only its managed copies.
-        let idle = idle
-            .filter(|it| it.replicas.is_none() || catalog.tables().name_of(it.table.job).is_some());
         for managed in idle.flat_map(|it| it.managed_files()).filter(|it| it.file.holders.len() > 2)
         {
             let ManagedFile { segment, file, stores } = managed;

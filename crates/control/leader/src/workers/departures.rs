@@ -269,7 +269,8 @@ impl Departures {
                 && copies.is_some_and(|all| all.is_sound(it, version, file, cluster.outbox))
         };
         let is_lacking = |it| copies.is_some_and(|all| all.is_lacking(it, file));
-        let others = || file.holders.iter().copied().filter(stays);
+        let lasting = cluster.catalog().tables().lasting_holders(version, file);
+        let others = || lasting.iter().copied().filter(stays);
         let verified = || others().filter(|&it| is_sound(it));
         let Some(rule) = version.rule() else {
             // Nothing can be done for an attached file, so a forced retirement does not wait for one.

@@ -345,6 +345,19 @@ cases! {
     rot_passes_for_no_rewrite_when_its_file_is_copied_back_with_its_times,
     // B1036
     a_rotten_copy_of_a_file_that_has_expired_does_not_hold_up_a_retirement,
+    // B989
+    no_trim_takes_a_file_that_has_left_though_the_user_has_put_it_back,
+    // B990
+    accepted_deletions_do_not_accept_a_backup_on_another_worker,
+    a_rewritten_file_is_kept_unless_all_its_owners_are_named,
+    one_workers_accepted_deletions_speak_for_a_shared_input,
+    a_refusal_names_every_owner_of_the_file_that_it_doubts,
+    // B991
+    an_attach_of_a_url_keeps_the_files_that_it_takes_out,
+    // B992
+    accepted_deletions_say_so_if_a_lease_keeps_their_copies,
+    // B993
+    a_retirement_moves_a_file_that_has_left_though_the_user_has_put_it_back,
     // B835
     the_oldest_partition_may_expire_after_a_change_of_its_mode,
     // B836

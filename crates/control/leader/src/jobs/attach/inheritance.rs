@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use lazyjoin_catalog::{Replica, Replicas, Version};
+use lazyjoin_catalog::{Replicas, Version};
 use lazyjoin_model::{
     Address, Failure, JobId, Landmark, Location, Redundancy, Roster, Table, TableFile, WorkerId,
     managed_serial,
@@ -16,6 +16,7 @@ use lazyjoin_model::{
 use lazyjoin_protocol::session::{FileState, Sighting};
 use lazyjoin_rows::Glob;
 
+use super::acceptance::Acceptance;
 use super::owners::{Change, Owners, Share};
 use crate::schemas::Schemas;
 
@@ -50,7 +51,7 @@ impl Draft {
 pub(super) enum Absence {
     /// It was deleted, or lost with a disk.
     Gone,
-    /// The user has stated that it was deleted.
+    /// It is gone, and the user has stated that it was deleted.
     Deleted,
     /// The worker could not look.
     Unknown,
@@ -64,7 +65,9 @@ pub(super) struct Inheritance<'a, A> {
     /// Of the workers that could look.
     pub sightings: &'a BTreeMap<WorkerId, Sighting>,
     pub states: &'a States,
+    /// It leaves [`Absence::Deleted`] to `acceptance`.
     pub absence_at: A,
+    pub acceptance: Acceptance<'a>,
     /// Whether a file with no managed copy in the catalog is sure to have none.
     pub knows_all_copies: bool,
     /// Whether an unlisted file that is sure to have no managed copy is left out. One that has any never is, even if
@@ -143,10 +146,8 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
             replicas.of(file).write_marks.iter().map(|&it| (it, file.stats.checksum))
         });
         let checksums: HashMap<_, _> = marks.collect();
-        for (path, file) in listed {
-            for &holder in
-                file.holders.iter().filter(|&&it| (self.absence_at)(it) != Absence::Deleted)
-            {
+        for (path, file) in listed.iter().filter(|it| !self.acceptance.covers_bytes(it.1)) {
+            for &holder in &file.holders {
                 let then =
                     self.state(file, holder).and_then(|it| checksums.get(&(holder, it.write_mark)));
                 if then.is_some_and(|&it| it != file.stats.checksum) {
@@ -176,18 +177,17 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
         let is_selected = Glob::selection(folder);
         for file in &table.files {
             let Location::Input(path) = &file.location else { continue };
-            let (replica, now) = (replicas.of(file), listed.get(path));
-            let mut witnesses = replica.owners.iter().chain(now.iter().flat_map(|it| &it.holders));
+            let now = listed.get(path);
             if now.is_some_and(|it| it.stats.checksum == file.stats.checksum)
                 || !is_selected(path)
-                || now.is_some() && witnesses.any(|&it| (self.absence_at)(it) == Absence::Deleted)
+                || now.is_some_and(|it| self.acceptance.covers_bytes(it))
             {
                 continue;
             }
             match now {
-                Some(now) => self.check_rewrite(path, file, now, replica, &owners)?,
+                Some(now) => self.check_rewrite(path, file, now, replicas, &owners)?,
                 None => {
-                    let heirs = self.owners_if_kept(path, replica, &owners)?;
+                    let heirs = self.owners_if_kept(path, file, replicas, &owners)?;
                     kept.extend(heirs.map(|heirs| (&file.location, (file, heirs))));
                 }
             }
@@ -195,32 +195,48 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
         Ok(kept)
     }
 
-    fn owners_with(&self, absence: Absence, replica: &Replica) -> Vec<WorkerId> {
-        replica.owners.iter().copied().filter(|&it| (self.absence_at)(it) == absence).collect()
+    fn owners_with(
+        &self,
+        absence: Absence,
+        file: &TableFile,
+        replicas: &Replicas,
+    ) -> Vec<WorkerId> {
+        let absence_at = |owner| match (self.absence_at)(owner) {
+            Absence::Gone if self.acceptance.covers_owner(owner, file, replicas) => {
+                Absence::Deleted
+            }
+            other => other,
+        };
+        replicas.of(file).owners.iter().copied().filter(|&it| absence_at(it) == absence).collect()
     }
 
     /// `None` if the file, which no worker lists, leaves the table.
     fn owners_if_kept(
         &self,
         path: &str,
-        replica: &Replica,
+        file: &TableFile,
+        replicas: &Replicas,
         owners: &Owners,
     ) -> Result<Option<Vec<WorkerId>>, Failure> {
+        let replica = replicas.of(file);
         let has_no_copy = self.knows_all_copies && replica.stores.is_empty();
         if has_no_copy && self.allows_absent {
             return Ok(None);
         }
-        let gone = self.owners_with(Absence::Gone, replica);
-        if let Some(&owner) = gone.iter().find(|&&it| !owners.has_deleted(it, path)) {
-            return Err(doubt_of_deletion(&self.roster[owner].address, owners.share(owner), path));
+        let gone = self.owners_with(Absence::Gone, file, replicas);
+        let doubted = gone.iter().filter(|&&it| !owners.has_deleted(it, path));
+        let doubted =
+            Vec::from_iter(doubted.map(|&it| (&self.roster[it].address, owners.share(it))));
+        if !doubted.is_empty() {
+            return Err(doubt_of_deletion(&doubted, path));
         }
         // With no managed copy there is nothing to keep, and nothing that the commit would delete.
-        let words = gone.len() + self.owners_with(Absence::Deleted, replica).len();
+        let words = gone.len() + self.owners_with(Absence::Deleted, file, replicas).len();
         if words > 0 && (words == replica.owners.len() || has_no_copy) {
             return Ok(None);
         }
         // One that is down may yet give its word. One that has another disk never will.
-        let can_agree = self.owners_with(Absence::Replaced, replica).is_empty();
+        let can_agree = self.owners_with(Absence::Replaced, file, replicas).is_empty();
         Ok(Some(if can_agree { replica.owners.clone() } else { Vec::new() }))
     }
 
@@ -230,11 +246,12 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
         path: &str,
         file: &TableFile,
         now: &TableFile,
-        replica: &Replica,
+        replicas: &Replicas,
         owners: &Owners,
     ) -> Result<(), Failure> {
-        let (gone, is_resized) =
-            (self.owners_with(Absence::Gone, replica), now.stats.bytes != file.stats.bytes);
+        let (replica, is_resized) = (replicas.of(file), now.stats.bytes != file.stats.bytes);
+        let [gone, deleted] =
+            [Absence::Gone, Absence::Deleted].map(|it| self.owners_with(it, file, replicas));
         let change = |&owner| {
             // A copy that still has its mark has been refused as damaged.
             let is_another = is_resized || replica.write_marks.iter().any(|it| it.0 == owner);
@@ -246,12 +263,14 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
         let mut states = now.holders.iter().filter_map(|&it| self.state(now, it));
         let is_written = is_resized
             || states.any(|state| {
-                gone.iter().all(|&it| owners.is_modified_since_attach(it, path, state))
+                gone.iter()
+                    .chain(&deleted)
+                    .all(|&it| owners.is_modified_since_attach(it, path, state))
             });
         let is_moved = || {
             is_written
-                && !gone.is_empty()
-                && gone.len() == replica.owners.len()
+                && !replica.owners.is_empty()
+                && gone.len() + deleted.len() == replica.owners.len()
                 && gone.iter().all(|&it| !now.holders.contains(&it) && owners.has_deleted(it, path))
         };
         if changes.iter().any(|it| it.1 == Change::Written) || is_moved() {
@@ -263,11 +282,17 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
     }
 }
 
-fn doubt_of_deletion(owner: &Address, Share { had, has }: Share, path: &str) -> Failure {
+fn doubt_of_deletion(doubted: &[(&Address, Share)], path: &str) -> Failure {
+    let shares = doubted.iter().map(|(owner, Share { had, has })| {
+        format!("{owner} lists only {has} of the {had} files that it had")
+    });
+    let shares = Vec::from_iter(shares).join(", ");
+    let owners = Vec::from_iter(doubted.iter().map(|it| it.0.to_string())).join(",");
+    let each = if doubted.len() > 1 { " each" } else { "" };
     Failure::IncompleteInput(format!(
-        "{owner} lists only {has} of the {had} files that it had, and may have a new or restored disk, \
-         so the managed copies of `{path}` may be the last; pass --accept-input {owner} to keep such \
-         files, or --accept-deletions {owner} if you have deleted them"
+        "{shares}, and{each} may have a new or restored disk, so the managed copies of `{path}` may be \
+         the last; pass --accept-input {owners} to keep such files, or --accept-deletions {owners} if \
+         you have deleted them"
     ))
 }
 

@@ -6,6 +6,7 @@
 //!
 //! With `--replicate` the files then get their second copies, and the same must still hold at the commit.
 
+mod acceptance;
 mod evidence;
 mod histories;
 mod inheritance;
@@ -16,7 +17,7 @@ mod replicating;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, JobCommand, Version, WorkerCommand};
+use lazyjoin_catalog::{Catalog, JobCommand, Replicas, Version, WorkerCommand};
 use lazyjoin_model::{
     Address, AttachOptions, Failure, InputChange, InputHistory, JobId, Landmark, LeftOut, Location,
     MOUNTED_DISKS_MAX, MountedDisk, Summary, TableFile, WorkerId, WorkerState, managed_serial,
@@ -27,10 +28,12 @@ use lazyjoin_protocol::session::{
 use lazyjoin_protocol::{Fault, is_io_error, is_lack_of_descriptors};
 use lazyjoin_scheduler::Fleet;
 
+use self::acceptance::Acceptance;
 use self::evidence::{Evidence, FileCount, Gap};
 pub(crate) use self::histories::{note_input_state, set_history};
 use self::inheritance::{Absence, Draft, Inheritance, States};
-use self::leaving::{has_searched_stores, leaving, way_to_make_room};
+pub(crate) use self::leaving::unreplicated;
+use self::leaving::{has_searched_stores, leaving, replaced_by, way_to_make_room};
 use self::replicating::Replicating;
 use super::recopying::EndedCopy;
 use crate::cluster::outbox::{Subject, Topic};
@@ -271,9 +274,6 @@ impl Attach {
                 }
             }
         };
-        let (left, leaving) = self.earlier(cluster.catalog()).map_or((None, None), |earlier| {
-            leaving(earlier, &table, &self.options.accepted_deletions, cluster.observer())
-        });
         let replicated = self.replicating.as_ref().zip(replicas.as_mut()).map(|(it, replicas)| {
             it.finish(&mut table, replicas, &self.counted(cluster.observer()))
         });
@@ -302,25 +302,24 @@ impl Attach {
             }
         }
         let counts = evidence.copies.iter().map(|(&copies, it)| (copies as u32, it.files));
-        let summary = Summary {
+        let mut summary = Summary {
             warnings,
             files_by_copies: counts.collect(),
             replicated,
-            left: left.map(Box::new),
             ..Summary::default()
         };
-        let (summary, confirmations) =
-            (summary.into(), self.confirmers.incarnations(cluster.observer()));
-        let command = match (replicas, leaving) {
-            (Some(replicas), leaving) => {
+        let confirmations = self.confirmers.incarnations(cluster.observer());
+        let command = match replicas {
+            Some(replicas) => {
+                let acceptance = self.acceptance(cluster.observer());
+                let is_erased = |file: &TableFile, earlier: &Replicas| {
+                    acceptance.erases(file, earlier, self.files.get(&file.location.to_string()))
+                };
+                let leaving = leaving(&table, is_erased, &mut summary, cluster.observer());
+                let summary = summary.into();
                 JobCommand::Replicate { table, replicas, confirmations, summary, leaving }
             }
-            (None, Some(leaving)) => {
-                JobCommand::Unreplicate { table, confirmations, summary, leaving }
-            }
-            (None, None) => {
-                JobCommand::Publish { table, summary, confirmations: Some(confirmations) }
-            }
+            None => unreplicated(table, summary, confirmations, cluster.observer()),
         };
         cluster.log.conclude(self.job, command);
     }
@@ -361,27 +360,33 @@ impl Attach {
         let is_named = |among: &[Address], worker| among.contains(&cluster.address(worker));
         let absence_at = |worker| match self.sighted.contains_key(&worker) {
             false => Absence::Unknown,
-            true if is_named(&self.options.accepted_deletions, worker) => Absence::Deleted,
+            true if is_named(&self.options.accepted_deletions, worker) => Absence::Gone,
             true if is_named(&self.options.accepted_inputs, worker) => Absence::Replaced,
             true => Absence::Gone,
         };
         let (earlier, roster) = (self.earlier(cluster.catalog()), cluster.catalog().roster());
+        let named = self.acceptance(cluster).named;
         let inheritance = Inheritance {
             earlier,
             roster,
             sightings: &self.sighted,
             states: &self.states,
             absence_at,
+            acceptance: Acceptance { named, sightings: &self.sighted },
             knows_all_copies: self.knows_all_copies(cluster),
             allows_absent: self.options.allows_absent,
         };
         inheritance.draft(self.job, &self.folder, job.redundancy, &self.files, &mut self.schemas)
     }
 
-    /// The version that this attach replaces, if that has managed copies.
+    fn acceptance(&self, cluster: Observer) -> Acceptance<'_> {
+        let roster = cluster.catalog().roster();
+        let named = self.options.accepted_deletions.iter().filter_map(|it| roster.find(it));
+        Acceptance { named: named.collect(), sightings: &self.sighted }
+    }
+
     fn earlier<'a>(&self, catalog: &'a Catalog) -> Option<&'a Version> {
-        let job = catalog.jobs().running(self.job)?;
-        catalog.tables().named(&job.request.into).filter(|it| it.replicas.is_some())
+        replaced_by(self.job, catalog)
     }
 
     fn knows_all_copies(&self, cluster: Observer) -> bool {
