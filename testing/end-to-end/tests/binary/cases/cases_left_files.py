@@ -80,16 +80,24 @@ def an_attach_that_lacks_room_names_the_drop_that_makes_some() -> str | None:
         return None
 
 
-@case
-def accepted_deletions_do_not_accept_a_backup_on_another_worker() -> str | None:
-    second = "w1/input/scans/0.parquet"
+@contextmanager
+def with_a_former_owner() -> Iterator[Nodes]:
+    """Both workers have had file 0, and w0 now has only its managed copy."""
     for worker, name in [(0, 0), (1, 0), (0, 1)]:
         land(worker, name)
     with cluster(2) as nodes:
         nodes.must(*ATTACH)
         os.remove(FIRST)
         nodes.must("scrub")
-        awaited(lambda: len(managed_copies()) == 2)
+        awaited(lambda: {"w0"} == copies_of("w1/input/scans/0.parquet", nodes.workers).keys())
+        awaited(lambda: not nodes.must("status")["short"])
+        yield nodes
+
+
+@case
+def accepted_deletions_do_not_accept_a_backup_on_another_worker() -> str | None:
+    second = "w1/input/scans/0.parquet"
+    with with_a_former_owner() as nodes:
         nodes.kill("w1")
         os.rename("w1/input", "broken")
         write(second, k=[-1])
@@ -174,14 +182,7 @@ def no_trim_takes_a_file_that_has_left_though_the_user_has_put_it_back() -> str 
 
 @case
 def a_rewritten_file_is_kept_unless_all_its_owners_are_named() -> str | None:
-    for worker, name in [(0, 0), (1, 0), (0, 1)]:
-        land(worker, name)
-    with cluster(2) as nodes:
-        nodes.must(*ATTACH)
-        os.remove(FIRST)
-        nodes.must("scrub")
-        awaited(lambda: {"w0"} == copies_of("w1/input/scans/0.parquet", nodes.workers).keys())
-        awaited(lambda: not nodes.must("status")["short"])
+    with with_a_former_owner() as nodes:
         land(1, 0, rows=200)
         left = nodes.must(*ATTACH, "--accept-deletions", nodes.address("w1"))["left"]
         return unless(left["kept"], "one owner's word has erased it")
