@@ -303,6 +303,18 @@ cases! {
     // B973
     holders_from_a_backup_keep_the_files_that_an_edit_has_renamed,
     a_recovery_finds_the_files_that_an_edit_has_renamed_on_holders_from_a_backup,
+    // B1010
+    an_append_of_8c22211a_is_repeated_after_a_recovery,
+    // B1011
+    holders_from_a_backup_serve_the_files_of_a_leased_version_to_its_successor,
+    // B1012
+    a_holder_from_a_backup_keeps_the_files_that_stayed_when_another_left,
+    // B1013
+    a_worker_that_an_earlier_release_refuses_leaves_its_folder_to_that_release,
+    // B1014
+    a_repeat_into_delta_reports_its_commit_after_a_recovery_and_a_drop_of_its_input,
+    // B1015
+    blank_disks_are_asked_about_if_the_late_worker_arrives_during_a_recovery,
     // B752
     a_repeat_into_delta_reports_its_commit_after_a_recovery_and_a_change_of_input,
     // B753
