@@ -29,7 +29,7 @@ use super::securing::{Origin, Securing, Standing};
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::read_back::REPLACE_AFTER;
 use crate::cluster::views::{Director, Observer};
-use crate::tables::rules::{Attainable, earliest_pairs};
+use crate::tables::rules::{Attainable, aim_of, earliest_pairs};
 
 /// The most links in one question, and so for one sync of a folder.
 const BATCH_LINKS_MAX: usize = 4096;
@@ -50,15 +50,17 @@ pub(crate) struct Adoption {
     pub securing: Securing,
     /// Set once the workers that stay have turned out unable to take the files of those that retire.
     relies_on_retiring: bool,
-    /// For an edit, two holders that meet this link a file, and no more. Trimming waits until no job reads a
-    /// table, so frequent edits would otherwise hand third copies on for ever.
-    pair_rule: Option<Redundancy>,
+    /// For an edit, two holders link a file, and no more, if they meet one of these, the first for choice. Trimming
+    /// waits until no job reads a table, so frequent edits would otherwise hand third copies on for ever.
+    pair_rules: Option<[Redundancy; 2]>,
     /// A file that an edit lacks and cannot make again, and since when it has lacked one.
     lacked_file: Option<(SegmentId, Duration)>,
     /// Whether, at the last review, no file of an edit's own result needed another holder.
     has_own_copies: bool,
     /// Set once a refresh has lost a file and must start over.
     pub is_abandoned: bool,
+    /// Set once an edit that aims above its own rule for copies must go on with that.
+    pub must_settle: bool,
     /// If an edit has lost files that were written for it, the workers that have failed to deliver them.
     pub shunned: Option<BTreeSet<WorkerId>>,
 }
@@ -107,7 +109,7 @@ struct Linkers {
     able: BTreeSet<WorkerId>,
     /// If not, one that is retiring is chosen only where no other is expected to link.
     takes_retiring: bool,
-    pair_rule: Option<Redundancy>,
+    pair_rules: Option<[Redundancy; 2]>,
 }
 
 impl Linkers {
@@ -117,12 +119,13 @@ impl Linkers {
         if !self.takes_retiring && holders.iter().any(|&it| stays(it) && self.able.contains(&it)) {
             holders.retain(|&it| stays(it));
         }
-        if let Some(rule) = self.pair_rule.filter(|_| holders.len() > 2) {
+        if let Some(rules) = self.pair_rules.filter(|_| holders.len() > 2) {
             let is_quick = |it| self.able.contains(&it) && !cluster.outbox.read_back.is_slow(it);
-            let is_enough = |&it: &[WorkerId; 2]| {
+            let is_enough = |rule, it: [WorkerId; 2]| {
                 it.into_iter().all(is_quick) && cluster.catalog().roster().spreads(rule, it)
             };
-            let pair = earliest_pairs(&holders).find(is_enough);
+            let earliest = |rule| earliest_pairs(&holders).find(|&it| is_enough(rule, it));
+            let pair = rules.into_iter().find_map(earliest);
             return pair.map_or(holders, Vec::from);
         }
         holders
@@ -179,8 +182,10 @@ impl Adoption {
             }
         }
         securing.follow(&table);
-        let rule = Attainable::now(cluster.observer()).demanded(securing.rule);
-        let pair_rule = matches!(author, Author::Edit { .. }).then_some(rule);
+        let (catalog, attainable) = (cluster.catalog(), Attainable::now(cluster.observer()));
+        let edit = catalog.jobs().running(job).filter(|_| matches!(author, Author::Edit { .. }));
+        let rules = edit.map(|it| [aim_of(it, catalog), securing.rule]);
+        let pair_rules = rules.map(|rules| rules.map(|it| attainable.demanded(it)));
         let (holders, relies_on_retiring, has_own_copies, is_abandoned) = Default::default();
         Adoption {
             table,
@@ -190,10 +195,11 @@ impl Adoption {
             holders,
             securing,
             relies_on_retiring,
-            pair_rule,
+            pair_rules,
             lacked_file: None,
             has_own_copies,
             is_abandoned,
+            must_settle: false,
             shunned: None,
         }
     }
@@ -261,7 +267,7 @@ impl Adoption {
         };
         let (able, takes_retiring) =
             (cluster.fleet.live().filter(is_able).collect(), self.relies_on_retiring);
-        Linkers { able, takes_retiring, pair_rule: self.pair_rule.filter(|_| !takes_retiring) }
+        Linkers { able, takes_retiring, pair_rules: self.pair_rules.filter(|_| !takes_retiring) }
     }
 
     /// Commits if every file has enough confirmed copies, and otherwise asks for the missing links.
@@ -270,6 +276,10 @@ impl Adoption {
         let Some(job) = job.filter(|_| !self.is_abandoned) else { return };
         let rule = job.redundancy;
         if let Author::Edit { may_recut_again, .. } = self.author {
+            self.must_settle |= self.securing.rule != rule && self.is_stuck(cluster.observer());
+            if self.must_settle {
+                return;
+            }
             self.shunned = self.failing_writers(cluster.observer()).filter(|_| may_recut_again);
             if self.shunned.is_some() || self.is_overtaken(cluster.catalog()) {
                 return;
@@ -331,6 +341,13 @@ impl Adoption {
             Standing::Awaiting(_) => self.ask_for_links(cluster),
             Standing::AwaitingWitnesses => {}
         }
+    }
+
+    /// Whether the copies that it wants are not to be expected.
+    fn is_stuck(&self, cluster: Observer) -> bool {
+        self.securing.is_blocked()
+            || self.securing.timer.is_half_spent(cluster.fleet.now())
+            || !Attainable::now(cluster).allows(self.securing.rule)
     }
 
     /// A commit on a version that is not confirmed yet makes its round of witnessing begin again. A stream of those

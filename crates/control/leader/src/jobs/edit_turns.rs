@@ -24,6 +24,7 @@ use super::securing::Securing;
 use crate::cluster::outbox::Topic;
 use crate::cluster::views::{Director, Observer};
 use crate::progress::stall_timer::StallTimer;
+use crate::tables::rules::{Attainable, aim_of};
 
 /// After so many tries, an edit waits for the only holder of a file that was recut.
 const RECUTS_MAX: u32 = 8;
@@ -41,6 +42,7 @@ impl Edits<'_> {
             Some(Runner::Editing(it)) => it.is_done() || it.is_outdated(cluster.catalog()),
             Some(Runner::Adoption(it)) => {
                 it.shunned.is_some()
+                    || it.must_settle
                     || it.is_overtaken(cluster.catalog())
                     || (it.awaits_turn() && self.is_turn_free(job, cluster))
             }
@@ -76,6 +78,7 @@ impl Edits<'_> {
         let job = cluster.catalog().jobs().running(id)?;
         let (rule, stall_timeout) = (job.redundancy, job.request.stall_timeout);
         let keeping = self.keepings.entry(id).or_insert_with(|| Keeping::new(id, rule, now));
+        let aim = aim_of(job, cluster.catalog());
         if job.awaits_earlier() {
             return Some(Runner::Staging);
         }
@@ -87,6 +90,7 @@ impl Edits<'_> {
                 cluster.outbox.cancel_questions(|it| matches!(it, Topic::Job(of, _) if *of == id));
                 (is_overtaken, has_own_copies) =
                     (it.is_overtaken(cluster.catalog()), it.has_own_copies());
+                keeping.has_settled |= it.must_settle;
                 let shunned = it.shunned.take();
                 if shunned.is_none() {
                     timer = it.securing.timer;
@@ -131,6 +135,8 @@ impl Edits<'_> {
         } else {
             copies.absorb(keeping.hand_over());
         }
+        let is_aiming = !keeping.has_settled && Attainable::now(cluster.observer()).allows(aim);
+        let rule = if is_aiming { aim } else { rule };
         let securing = Securing::new(id, rule, timer, keeping.since).continuing(copies);
         let may_recut_again = keeping.losses < RECUTS_MAX;
         let author = Author::Edit { editing: editing.into(), is_in_turn, may_recut_again };

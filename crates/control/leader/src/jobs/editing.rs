@@ -132,10 +132,10 @@ impl Editing {
     }
 
     /// Takes over the work of one that began on an earlier version. Returns whether that work fits this one.
+    ///
+    /// Marks always do. A rewrite has got this far only if its table has the same rows in the same files.
     pub fn resume(&mut self, earlier: Editing) -> bool {
-        let fits = self.fitting.layout == earlier.fitting.layout
-            && self.fitting.has_same_columns == earlier.fitting.has_same_columns
-            && (self.base == earlier.base || self.marked.is_empty());
+        let fits = self.fitting.takes_files_of(&earlier.fitting);
         if fits {
             *self = Editing { base: self.base, fitting: self.fitting.clone(), ..earlier };
         }

@@ -35,6 +35,8 @@ pub(super) struct Keeping {
     /// The workers that an edit would rather not have write its files again.
     pub shunned: BTreeSet<WorkerId>,
     pub overtakings: Overtakings,
+    /// Set once an edit has found its table's rule for copies out of reach, and makes do with its own.
+    pub has_settled: bool,
 }
 
 impl Keeping {
@@ -50,6 +52,7 @@ impl Keeping {
             losses: 0,
             shunned: BTreeSet::new(),
             overtakings: Overtakings::default(),
+            has_settled: false,
         }
     }
 

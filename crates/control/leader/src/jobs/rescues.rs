@@ -16,7 +16,7 @@ const HOLDERS_MAX: usize = 6;
 pub(super) struct Stranded(BTreeMap<SegmentId, (FileStats, Vec<WorkerId>)>);
 
 impl Stranded {
-    /// Those of the files whose live holders are all `unable`.
+    /// Those of the files whose holders are all `unable`, or could not deliver what they wrote.
     pub fn among<'a>(
         files: impl Iterator<Item = &'a TableFile>,
         unable: &BTreeSet<WorkerId>,
@@ -24,7 +24,7 @@ impl Stranded {
     ) -> Stranded {
         let is_stranded = |it: &&TableFile| {
             it.holders.len() < HOLDERS_MAX
-                && it.holders.iter().all(|it| unable.contains(it) || !fleet.is_live(*it))
+                && it.holders.iter().all(|it| unable.contains(it) || !fleet.delivers(*it))
                 && it.holders.iter().any(|&it| fleet.delivers(it))
         };
         let stranded = files.take_while(|_| !unable.is_empty()).filter(is_stranded);

@@ -290,8 +290,9 @@ impl Securing {
             let mut has_nowhere_to_go = false;
             if !(is_replacement && is_any_short) || copies.is_wanted(name) {
                 sources.retain(|it| holders.contains(it));
-                // A holder that cannot confirm all of its files may still send this one.
-                if sources.is_empty() {
+                // A holder that cannot link or confirm its files may still send this one, where the others do not.
+                if copies.has_failed(name) || !sources.iter().any(|&it| fleet.delivers(it)) {
+                    sources.retain(|&it| !fleet.delivers(it));
                     sources.extend(holders.iter().filter(|&&it| fleet.delivers(it)));
                 }
                 if !is_replacement && sources.iter().all(is_slow) {

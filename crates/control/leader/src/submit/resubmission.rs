@@ -94,6 +94,9 @@ fn check_result(job: &Job, request: &JobRequest, catalog: &Catalog) -> Result<()
             let (job, state) = (request.name.clone(), ForgottenState::Committed);
             return Err(Failure::JobForgotten { job, state });
         }
+        Some(it) if catalog.lineage_of(it).has_version(version) => {
+            "changed by later jobs, whose work a new run would erase"
+        }
         Some(_) => "replaced",
     };
     Err(outdated(request, format!("its table `{into}` was {change}")))

@@ -1,5 +1,6 @@
 //! How far apart the copies of a published table can be, on the workers that there are now.
 
+use lazyjoin_catalog::{Catalog, Job, Version};
 use lazyjoin_model::{Redundancy, WorkerId, WorkerState};
 
 use crate::cluster::views::Observer;
@@ -40,6 +41,17 @@ impl Attainable {
     /// What a forced retirement settles for, when a table's own rule cannot be met.
     pub fn next_best(&self) -> Option<Redundancy> {
         self.0.iter().copied().find(|rule| !rule.is_across_racks())
+    }
+}
+
+/// The weakest rule that meets both the job's own and the racks of the table whose files it keeps. Each commit
+/// abandons the repairs of the version before, so beside frequent edits nothing else would restore those racks.
+pub(crate) fn aim_of(job: &Job, catalog: &Catalog) -> Redundancy {
+    let kept = catalog.kept_by(&job.request).and_then(Version::rule);
+    match (job.redundancy, kept.is_some_and(Redundancy::is_across_racks)) {
+        (Redundancy::TwoMachines, true) => Redundancy::TwoRacks,
+        (Redundancy::TwoWorkers, true) => Redundancy::TwoRacksOneMachine,
+        (rule, _) => rule,
     }
 }
 

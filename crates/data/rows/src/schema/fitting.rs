@@ -77,6 +77,22 @@ impl Fitting {
         Ok(Fitting { table: encoded(&united)?, layout, has_same_columns })
     }
 
+    /// Whether the files that were written or taken for an `earlier` fitting of the same result serve this one. They
+    /// may list fewer categories, as the table's older files do.
+    pub fn takes_files_of(&self, earlier: &Fitting) -> bool {
+        let (Ok(old), Ok(new)) = (decode(&earlier.layout.schema), decode(&self.layout.schema))
+        else {
+            return false;
+        };
+        let serves = |(old, new): (&Field, &Field)| {
+            old.name() == new.name() && old.node == new.node && old.is_stored_as(new)
+        };
+        (self.has_same_columns || !earlier.has_same_columns)
+            && self.layout.partition_by == earlier.layout.partition_by
+            && old.len() == new.len()
+            && (self.layout == earlier.layout || old.iter().zip(&new).all(serves))
+    }
+
     /// The table's columns once it has these files. `found` has what each [`Recutter`](crate::Recutter) has found.
     pub fn table(
         &self,

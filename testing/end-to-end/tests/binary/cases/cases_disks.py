@@ -101,6 +101,21 @@ def an_insert_commits_though_both_holders_of_a_file_are_full() -> str | None:
 
 
 @case
+def an_insert_commits_beside_a_full_holder_and_one_that_no_peer_reaches() -> str | None:
+    write("rows/0.parquet", k=range(1000))
+    with cluster(2) as nodes:
+        nodes.kill("w0")
+        on_a_disk(nodes, "w0")
+        nodes.must("load", "t", "rows")
+        nodes.add("w2", "w3", "w4", env=preloading("faults.c", CUT="cut"))
+        nodes.must("load", "later", "rows")
+        disk("w0").set_health("full")
+        Path("cut").write_text(nodes.address("w1").partition(":")[0])
+        insert = nodes.outcome("sql", "INSERT INTO t VALUES (-1)")
+        return unless(insert.code == 0, f"the insert {insert}")
+
+
+@case
 def a_slow_disk_gets_the_copies_that_another_keeps_spoiling() -> str | None:
     with joinable(3, rows=10_000) as nodes:
         nodes.kill("w1")

@@ -1,9 +1,11 @@
 """Appends and statements that change a cluster's table in part, which must leave the rest of it as it was."""
 
+import itertools
 import json
 import os
 import random
-from collections.abc import Iterator
+import shutil
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -11,6 +13,7 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.parquet as pq
 from cases_control import state
+from cases_disks import disk, on_a_disk
 from rig import (
     ALONE,
     Missed,
@@ -21,11 +24,11 @@ from rig import (
     case,
     cluster,
     end,
-    known_issue,
     outcome,
     preloading,
     stall_timeout,
     unless,
+    until,
     write,
 )
 
@@ -325,13 +328,84 @@ def an_append_that_waits_for_a_rack_does_not_fail_the_others_of_its_table() -> s
 
 
 @case
-@known_issue("B995", "was replaced")
 def the_repeat_of_the_job_that_made_a_table_does_not_call_an_insert_a_replacement() -> str | None:
     make = ["sql", "SELECT 0::BIGINT AS k", "--into=t", "--replace", "--job-id=first"]
     with cluster(2) as nodes:
         nodes.must(*make)
         nodes.must("sql", "INSERT INTO t VALUES (1)")
         repeat = nodes.outcome(*make)
-        return unless(
-            repeat.code in (0, 2) and "replaced" not in repeat.error, f"the repeat {repeat}"
-        )
+        is_warned = repeat.code == 2 and "would erase" in repeat.error
+        return unless(is_warned and "replaced" not in repeat.error, f"the repeat {repeat}")
+
+
+@case
+def appends_across_machines_bring_their_table_back_into_two_racks() -> str | None:
+    """The large file takes longer to copy than the gap between two commits."""
+    write("t/0.parquet", pad=[random.randbytes(1000) for _ in range(2000)])
+    write("row/0.parquet", pad=[b""])
+    append = ["sql", "FROM row", "--into=t", "--append", "--copies-across=machines"]
+    with cluster(3, worker_flags=lambda name: ["--rack", "b" if name == "w2" else "a"]) as nodes:
+        for table in "t", "row":
+            nodes.must("load", table, table)
+        nodes.take_down("w2")
+        nodes.must(*append)
+        shutil.rmtree("w2/data/store")
+        nodes.add("w2", flags=("--rack=b", "--bandwidth=2Mbit"))
+
+        def is_spread() -> bool:
+            nodes.must(*append)
+            return all("w2" in it for it in nodes.holders("t"))
+
+        return unless(until(is_spread), "some files stay in one rack")
+
+
+@case
+def an_append_across_machines_does_without_a_rack_that_takes_no_copy() -> str | None:
+    write("t/0.parquet", k=[0])
+    with cluster(0) as nodes:
+        nodes.add("w0", "w1", flags=("--rack=a",))
+        nodes.add("w2", flags=("--rack=b",))
+        nodes.must("load", "t", "t")
+        nodes.kill("w2")
+        on_a_disk(nodes, "w2")
+        disk("w2").set_health("full")
+        insert = nodes.outcome("sql", "INSERT INTO t VALUES (1)", "--copies-across=machines")
+        return unless(insert.code == 0, f"the insert {insert}")
+
+
+def beside_a_feed(edit: list[str], feed: Callable[[int], str], wanted: list[int]) -> str | None:
+    """`t` has so many partitions that the edit's recut outlasts several commits of the feed.
+
+    `wanted` are the values of `v` in the shop that the feed leaves alone.
+    """
+    days = range(100)
+    write("rows/0.parquet", day=days, v=days, shop=pa.array(["a"] * 100).dictionary_encode())
+    with cluster(2, env=preloading("faults.c", SYNC_MICROS=20_000)) as nodes:
+        nodes.must("load", "rows", "rows")
+        nodes.must("sql", "FROM rows", "--into=t", "--partition-by=day")
+        running, numbers = nodes.begin("sql", *edit, "--json"), itertools.count()
+
+        def has_ended() -> bool:
+            nodes.must("sql", feed(next(numbers)))
+            return running.poll() is not None
+
+        if not until(has_ended):
+            running.kill()
+        if (ended := end(running)).code != 0:
+            return f"the edit {ended}"
+        rows = arrow("cat", "t", *nodes.flags).to_pylist()
+        found = sorted(it["v"] for it in rows if it["shop"] == "a")
+        return unless(found == sorted(wanted), f"the table has {found}")
+
+
+@case
+def an_update_commits_beside_inserts_of_no_row() -> str | None:
+    idle = "INSERT INTO t FROM rows WHERE v > 100"
+    return beside_a_feed(["UPDATE t SET v = -1"], lambda _: idle, [-1] * 100)
+
+
+@case
+def an_append_commits_beside_inserts_of_new_categories() -> str | None:
+    append = ["FROM rows", "--into=t", "--append"]
+    insert = "INSERT INTO t (day, shop) VALUES (0, '{}')"
+    return beside_a_feed(append, insert.format, [*range(100)] * 2)

@@ -329,6 +329,15 @@ cases! {
     the_repeat_of_the_job_that_made_a_table_does_not_call_an_insert_a_replacement,
     // B756
     the_last_holders_of_a_table_drain_until_an_append_to_it_has_committed,
+    // B950
+    appends_across_machines_bring_their_table_back_into_two_racks,
+    an_append_across_machines_does_without_a_rack_that_takes_no_copy,
+    // B951
+    an_update_commits_beside_inserts_of_no_row,
+    // B952
+    an_insert_commits_beside_a_full_holder_and_one_that_no_peer_reaches,
+    // B953
+    an_append_commits_beside_inserts_of_new_categories,
     // B955
     a_restarted_worker_reads_a_file_once_however_many_versions_name_it,
     // B968
