@@ -308,7 +308,7 @@ impl Runner {
         match self {
             Runner::Listing(_) | Runner::Preflight(_) | Runner::Recording(_) => Some(mark),
             Runner::Finishing(it) => it.is_inspecting().then_some(mark),
-            Runner::Attach(it) => Some(Mark { copies: it.copies_shown(), ..mark }),
+            Runner::Attach(it) => Some(it.mark(mark)),
             Runner::Join(it) => it.mark(cluster),
             Runner::Marking(it) => Some(it.errands.mark(mark)),
             Runner::Editing(it) => Some(it.errands.mark(mark)),

@@ -17,7 +17,7 @@ mod replicating;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, JobCommand, Replicas, Version, WorkerCommand};
+use lazyjoin_catalog::{Catalog, JobCommand, Mark, Replicas, Version, WorkerCommand};
 use lazyjoin_model::{
     Address, AttachOptions, Failure, InputChange, InputHistory, JobId, Landmark, LeftOut, Location,
     MOUNTED_DISKS_MAX, MountedDisk, Summary, TableFile, WorkerId, WorkerState, managed_serial,
@@ -395,11 +395,12 @@ impl Attach {
             && self.earlier(cluster.catalog()).is_none_or(|it| has_searched_stores(it, cluster))
     }
 
-    /// Whether it has segments under its job's own name.
-    pub fn copies_shown(&self) -> u64 {
-        self.replicating.as_ref().map_or(0, |it| it.shown_max as u64)
+    /// Adds its own work to the `mark`.
+    pub fn mark(&self, mark: Mark) -> Mark {
+        self.replicating.iter().fold(mark, |mark, it| it.mark(mark))
     }
 
+    /// Whether it has segments under its job's own name.
     pub fn is_storing(&self) -> bool {
         self.replicating.is_some()
     }

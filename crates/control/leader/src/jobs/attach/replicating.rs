@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use lazyjoin_catalog::{ManagedFile, Replicas};
+use lazyjoin_catalog::{ManagedFile, Mark, Replicas};
 use lazyjoin_model::{JobId, Replicated, SegmentId, Table, TableFile, WorkerId};
 use lazyjoin_protocol::session::{Answer, Heartbeat, Link, Question};
 
@@ -76,6 +76,11 @@ impl Store {
 }
 
 impl Replicating {
+    /// Adds its copies to the `mark`, with the bytes of those that are under way.
+    pub fn mark(&self, mark: Mark) -> Mark {
+        Mark { copies: self.shown_max as u64, ..self.recopying.mark(mark) }
+    }
+
     pub fn new(job: JobId) -> Replicating {
         let (stores, recopying, waiting, wanted, fetched, shown_max, next_survey_at, short) =
             Default::default();
