@@ -139,6 +139,10 @@ impl Copies {
         }
     }
 
+    pub fn left_to_others(&self) -> impl Iterator<Item = SegmentId> {
+        self.wants.iter().filter(|(_, it)| it.is_left_to_others).map(|(&id, _)| id)
+    }
+
     /// Takes over those of the other's copies that are under way.
     pub fn absorb(&mut self, other: Copies) {
         for (id, want) in other.wants {

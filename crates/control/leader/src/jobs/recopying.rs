@@ -62,7 +62,10 @@ impl Recopying {
         let is_behind_others = !heartbeat.queued.is_empty()
             && !self.refusing.contains(&worker)
             && heartbeat.is_receiving();
-        has_advanced || (is_behind_others && self.copies.under_way().any(is_queued))
+        let awaits_repair =
+            || self.copies.left_to_others().any(|it| heartbeat.queued.contains(&it.job));
+        has_advanced
+            || (is_behind_others && (self.copies.under_way().any(is_queued) || awaits_repair()))
     }
 
     /// Adds the bytes that have arrived to the `mark`. A worker goes on with a copy while its leader is replaced.
