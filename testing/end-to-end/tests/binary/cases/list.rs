@@ -362,6 +362,14 @@ cases! {
     the_files_that_left_a_table_go_after_seven_days_and_no_sooner,
     an_attach_that_lacks_room_names_the_drop_that_makes_some,
     the_files_that_left_a_table_wait_for_its_reader_and_outlast_a_recovery_meanwhile,
+    // B1020
+    an_append_that_loses_a_holder_of_its_links_outlasts_leaders_while_it_copies,
+    // B1021
+    an_unchanged_refresh_waits_for_a_repair_that_is_queued_behind_others,
+    // B1022
+    an_attach_outlasts_leaders_while_its_one_copy_arrives,
+    // B1023
+    a_readers_export_of_equal_files_ends_beside_inserts,
     // B1035
     rot_passes_for_no_rewrite_when_its_file_is_copied_back_with_its_times,
     // B1036
