@@ -1,4 +1,4 @@
-"""Jobs that advance slowly, behind repairs, beside inserts or under leaders that keep changing."""
+"""Jobs that advance slowly or not at all, behind repairs, beside inserts or under leaders that keep changing."""
 
 import random
 import shutil
@@ -9,7 +9,20 @@ from contextlib import suppress
 from pathlib import Path
 
 from cases_disks import disk, on_a_disk, stored
-from rig import BINARY, PATIENTLY, Missed, Nodes, awaited, case, cluster, end, known_issue, write
+from rig import (
+    BINARY,
+    PATIENTLY,
+    Missed,
+    Nodes,
+    awaited,
+    case,
+    cluster,
+    end,
+    known_issue,
+    preloading,
+    until,
+    write,
+)
 
 UNDER_LEADERS = ("--stall-timeout=8s", "--json")
 
@@ -122,3 +135,24 @@ def a_readers_export_of_equal_files_ends_beside_inserts() -> str | None:
             time.sleep(0.5)
         ended = end(export)
         return f"the export {ended}" if ended.code else None
+
+
+@case
+@known_issue("B1024", "has not ended", is_a_race=True)
+def a_join_whose_copies_are_all_spoiled_fails_though_its_leaders_keep_changing() -> str | None:
+    write_noise("rows", files=4, rows=50)
+    with cluster(2) as nodes:
+        nodes.must("load", "t", "rows")
+        nodes.kill("w1")
+        nodes.add("w1", env=preloading("faults.c", SPOILED_FILES=10**9))
+        join = nodes.begin("sql", "FROM t", "--into=out", "--stall-timeout=8s", "--json")
+        for _ in range(11):
+            nodes.leader()
+            if until(lambda: join.poll() is not None, 4.5):
+                ended = end(join)
+                return None if ended.code in (1, 3) else f"the join {ended}"
+            nodes.kill("c0")
+            nodes.start("c0")
+        join.kill()
+        join.wait()
+        return "after 49 s under leaders, a join with a stall timeout of 8 s has not ended"

@@ -370,6 +370,8 @@ cases! {
     an_attach_outlasts_leaders_while_its_one_copy_arrives,
     // B1023
     a_readers_export_of_equal_files_ends_beside_inserts,
+    // B1024
+    a_join_whose_copies_are_all_spoiled_fails_though_its_leaders_keep_changing,
     // B1035
     rot_passes_for_no_rewrite_when_its_file_is_copied_back_with_its_times,
     // B1036
