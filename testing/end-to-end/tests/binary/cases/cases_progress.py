@@ -82,7 +82,6 @@ def an_append_that_loses_a_holder_of_its_links_outlasts_leaders_while_it_copies(
 
 
 @case
-@known_issue("B1021", "behind repairs", is_a_race=True)
 def an_unchanged_refresh_waits_for_a_repair_that_is_queued_behind_others() -> str | None:
     """A worker takes 16 copies at once, and seven workers have 21 repairs under way."""
     write_noise("big", files=18, rows=1000)
@@ -108,7 +107,6 @@ def an_unchanged_refresh_waits_for_a_repair_that_is_queued_behind_others() -> st
 
 
 @case
-@known_issue("B1022", "though it gained", is_a_race=True)
 def an_attach_outlasts_leaders_while_its_one_copy_arrives() -> str | None:
     write_noise("w0/input/rows", files=1, rows=14_000)
     with cluster(2, worker_flags=lambda name: ["--bandwidth=1Mbit"]) as nodes:
