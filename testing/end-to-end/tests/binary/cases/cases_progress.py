@@ -45,9 +45,11 @@ def stored_bytes(name: str) -> int:
     return sum(sizes.values())
 
 
-def outlasts_leaders(nodes: Nodes, job: subprocess.Popen[str], gain: Callable[[], int]) -> str | None:
+def outlasts_leaders(
+    nodes: Nodes, job: subprocess.Popen[str], gain: Callable[[], int]
+) -> str | None:
     """Each leader lasts for 3 s, and then until the job has gained something under it."""
-    for lost in range(12):
+    for _ in range(12):
         nodes.leader()
         before = gain()
         time.sleep(3)
@@ -59,7 +61,7 @@ def outlasts_leaders(nodes: Nodes, job: subprocess.Popen[str], gain: Callable[[]
     ended = end(job)
     if ended.code and "none got further" not in ended.error:
         raise Missed(f"the job {ended}")
-    return f"though it gained under {lost} leaders, the job {ended}" if ended.code else None
+    return f"though it gained under each leader, the job {ended}" if ended.code else None
 
 
 @case
@@ -127,7 +129,9 @@ def a_readers_export_of_equal_files_ends_beside_inserts() -> str | None:
             shutil.copy(f"keys/{name}", "reader")
         flags = ["--coordinators", nodes.address("c0"), "--keys=reader", "--json", *PATIENTLY]
         words = [BINARY, "export", "t", "out", *flags]
-        export = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        export = subprocess.Popen(
+            words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        )
         while export.poll() is None:
             nodes.must("sql", "INSERT INTO t (k) VALUES (-1)")
             time.sleep(0.5)
