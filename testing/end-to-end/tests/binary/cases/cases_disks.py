@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import sys
 import time
 from collections.abc import Iterator
@@ -11,6 +12,7 @@ from typing import Any
 
 import numpy as np
 from rig import (
+    PATIENTLY,
     Missed,
     Nodes,
     awaited,
@@ -211,10 +213,17 @@ def a_burst_of_appends_to_one_table_does_not_fail_a_load_of_another() -> str | N
     with cluster(3, 3, env=preloading("faults.c", SYNC_MICROS=100_000)) as nodes:
         nodes.must("load", "one", "rows")
         appends = [nodes.begin("sql", "FROM one", "--into=busy", "--append") for _ in range(50)]
+
+        def commits() -> int:
+            """A clock that a busy machine slows as it does the load. The end of a stage has a name."""
+            logs = (Path(f"{it}.log").read_text() for it in nodes.coordinators)
+            return sum(len(re.findall(r"a job has ended job=\w+\n", it)) for it in logs)
+
         while any(append.poll() is None for append in appends):
-            load = nodes.outcome("load", "other", "rows", "--replace", "--stall-timeout=10s")
-            if load.code:
-                return f"a load {load}"
+            before = commits()
+            load = nodes.outcome("load", "other", "rows", "--replace", *PATIENTLY)
+            if load.code or commits() - before > 16:
+                return f"a load {load}, after {commits() - before} commits"
     return None
 
 
