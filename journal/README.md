@@ -409,6 +409,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [Proving that a worker reaches its catalog's server](proving-a-catalogs-server.md)
 - [Taking over a dbt run](taking-over-a-dbt-run.md)
 - [The tests that changed with the fixes of 8c22211a](tests-changed-with-the-fixes-of-8c22211a.md)
+- [The tests that changed with the seven-day net](tests-changed-with-the-seven-day-net.md)
 - [The first full run of the fixes of 8c22211a](the-first-full-run-of-the-fixes-of-8c22211a.md)
 - [A job's high-water mark](the-high-water-mark.md)
 - [The loosened tests of 8c22211a](the-loosened-tests-of-8c22211a.md)
@@ -599,6 +600,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B881: a small append waited while a large one made lost copies again](bug-b881-a-small-append-waits-for-copies.md)
 - [B890: a `cancel` of no job exited with 3 if the lead changed under it](bug-b890-a-cancel-of-no-job-is-in-doubt.md)
 - [B891: a case's wait never waited, and it hung in CI](bug-b891-a-wait-that-never-waited.md)
+- [B892: the case of a burst of appends asserted a speed](bug-b892-a-case-that-asserted-a-speed.md)
 - [B900: an upgrade put an input of empty folders in doubt](bug-b900-an-upgrade-doubted-empty-folders.md)
 - [B901: a statement could read only the files that had left its table](bug-b901-a-statement-read-the-files-that-left.md)
 - [B902: a removed disk stopped the attach of other tables](bug-b902-a-removed-disk-stopped-other-tables.md)
@@ -615,6 +617,10 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B941: the retry of a microbatch `--full-refresh` left only the retried batches](bug-b941-a-retry-of-batches-replaced-the-others.md)
 - [B942: a hook's `CREATE OR REPLACE` in another case made a second table](bug-b942-a-hook-made-a-second-table.md)
 - [B943: a model with `tables` among its `job_options` failed on its second night](bug-b943-job-options-tables-on-the-second-night.md)
+- [B950: a stream of appends keeps a table in one rack](bug-b950-appends-keep-a-table-in-one-rack.md)
+- [B951: commits that change no row fail an `UPDATE`](bug-b951-idle-commits-fail-an-update.md)
+- [B952: no edit commits beside one full holder and one that is cut off](bug-b952-an-edit-beside-a-full-and-a-cut-holder.md)
+- [B953: inserts that bring new categories fail an append](bug-b953-new-categories-fail-an-append.md)
 - [B954: a recut on slow disks is failed as stuck](bug-b954-a-recut-is-failed-as-stuck.md)
 - [B955: each leased version has its files read apart](bug-b955-leased-versions-are-read-apart.md)
 - [B960: after a killed `dbt retry`, the next one appends again](bug-b960-a-killed-retry-appends-twice.md)
@@ -651,6 +657,29 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B993: a retirement gives up a file that has left, while its version has a reader](bug-b993-a-retirement-loses-a-file-that-left.md)
 - [B994: a file that a log or a list names can be read in two versions](bug-b994-a-listed-file-is-not-pinned.md)
 - [B995: a repeat calls a later insert a replacement](bug-b995-an-insert-is-called-a-replacement.md)
+- [B1000: a `DISTINCT` lost the order of its subquery](bug-b1000-a-distinct-lost-its-order.md)
+- [B1001: among ties, `last` was the same row as `first`](bug-b1001-the-last-row-was-the-first.md)
+- [B1002: a product of a duration took the unit of its neighbour](bug-b1002-a-product-beside-another-unit.md)
+- [B1003: a change to a table ended the unit that it remembered](bug-b1003-a-change-ended-a-remembered-unit.md)
+- [B1004: under grouping sets, `extract(DOW …)` is taken for `extract(dow …)`](bug-b1004-the-case-of-a-dates-part.md)
+- [B1005: under grouping sets, a group within `NOT IN` is not seen](bug-b1005-a-group-within-an-operator.md)
+- [B1006: the `first` of a total differs from DuckDB's, whose optimizer changes it](bug-b1006-the-first-of-a-total.md)
+- [B1010: after `recover`, an earlier release's append is refused as a repeat](bug-b1010-an-old-append-is-refused-after-recover.md)
+- [B1011: a lease costs restored holders their last copies](bug-b1011-a-lease-costs-restored-holders-their-files.md)
+- [B1012: a file that has left a table costs a restored holder those that stayed](bug-b1012-a-file-that-left-costs-a-restored-holder-the-others.md)
+- [B1013: a worker that is refused locks the earlier release out of its folder](bug-b1013-a-refused-worker-stamps-its-folder.md)
+- [B1014: after `recover`, the repeat of a write to Delta exits with 2 if its input was dropped](bug-b1014-a-repeat-whose-input-was-dropped.md)
+- [B1015: a worker that arrives during `recover` does not disprove an early backup](bug-b1015-a-late-worker-during-recover.md)
+- [B1020: a job that loses a holder stays below its own mark](bug-b1020-the-mark-never-comes-down.md)
+- [B1021: a job that waits for a queued repair fails as stuck](bug-b1021-a-job-behind-a-queued-repair.md)
+- [B1022: the mark of an attach leaves out the copies under way](bug-b1022-an-attach-has-no-bytes-in-its-mark.md)
+- [B1023: a reader's export of equal files fails beside inserts](bug-b1023-a-readers-export-of-equal-files.md)
+- [B1024: under changing leaders, spoiled copies keep a join alive](bug-b1024-spoiled-copies-pass-for-progress.md)
+- [B1030: a pre-hook that deleted no row made a rerun append again](bug-b1030-a-delete-of-no-rows-hid-a-repeat.md)
+- [B1031: a dbt model could no longer give a bare `NULL` for a column of dates](bug-b1031-a-bare-null-for-a-date.md)
+- [B1032: pandas rounds an index of large integers beside a null](bug-b1032-pandas-rounds-an-index.md)
+- [B1035: rot passes for a rewrite after a copy that keeps its times](bug-b1035-rot-and-a-copy-with-its-times.md)
+- [B1036: a rotten copy of an expired file blocks every retirement](bug-b1036-a-rotten-expired-file-blocks-retire.md)
 - [U1: a blank disk passed for a used one](bug-u1-a-blank-disk-passed-for-a-used-one.md)
 - [U2: a restored disk deleted the last copies of newer rows](bug-u2-a-restored-disk.md)
 - [U3: a new disk stopped being blank before it knew of earlier drops](bug-u3-a-new-disk-forgot-a-drop.md)
