@@ -398,6 +398,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 
 ## Decisions behind the fixes of 8c22211a
 
+- [A full run with the seven-day net](a-full-run-with-the-seven-day-net.md)
 - [A net under the attach](a-net-under-the-attach.md)
 - [Binding a statement to its table](binding-a-statement-to-its-table.md)
 - [Checking files as they are served](checking-served-files.md)

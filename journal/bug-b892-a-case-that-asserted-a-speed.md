@@ -34,3 +34,5 @@ The reviewer is a model that did not write the change. It ran the new case five 
 - The 24 s in which no job ended remain unexplained, so the system is not cleared of that failure. It does not look like B710, in which commits keep coming. The new case would pass such a standstill, since its clock stops too.
 - B710 records loads of at most 4.1 s after its fix. Nothing here explains why they now take longer, and the new case would not notice a further slowing.
 - The count depends on the wording of a log line. If that changes, the count is 0 and the case passes. It should also assert that it has counted the 50 appends.
+
+The case has since come to check that it counted every append.

@@ -224,7 +224,7 @@ def a_burst_of_appends_to_one_table_does_not_fail_a_load_of_another() -> str | N
             load = nodes.outcome("load", "other", "rows", "--replace", *PATIENTLY)
             if load.code or commits() - before > 16:
                 return f"a load {load}, after {commits() - before} commits"
-    return None
+        return unless(commits() >= len(appends), f"the logs show only {commits()} commits")
 
 
 @case
