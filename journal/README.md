@@ -602,6 +602,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B890: a `cancel` of no job exited with 3 if the lead changed under it](bug-b890-a-cancel-of-no-job-is-in-doubt.md)
 - [B891: a case's wait never waited, and it hung in CI](bug-b891-a-wait-that-never-waited.md)
 - [B892: the case of a burst of appends asserted a speed](bug-b892-a-case-that-asserted-a-speed.md)
+- [B893: `regexp_replace` allocated for each match](bug-b893-a-replacement-allocated-for-each-match.md)
 - [B900: an upgrade put an input of empty folders in doubt](bug-b900-an-upgrade-doubted-empty-folders.md)
 - [B901: a statement could read only the files that had left its table](bug-b901-a-statement-read-the-files-that-left.md)
 - [B902: a removed disk stopped the attach of other tables](bug-b902-a-removed-disk-stopped-other-tables.md)

@@ -23,6 +23,7 @@
 //! | 4 | `objects/` | runs the stages of a job that use object storage |
 //! | 4 | `tables/` | verifies, repairs, deletes and authorizes reads of stored files |
 //! | 3 | `progress/` | tells slow work from stuck work |
+//! | 3 | `leaving` | chooses the files that outlast their place in a replicated table |
 //! | 2 | `cluster/` | holds the catalog with its log and witnesses, and the outbox |
 //! | 1 | `interface` | defines settings, tickets and actions |
 //! | 1 | `limits` | bounds what a client may ask |
@@ -48,6 +49,7 @@ mod interface;
 mod jobs;
 mod join;
 mod leader;
+mod leaving;
 mod limits;
 mod objects;
 mod progress;

@@ -67,6 +67,12 @@ proptest! {
 }
 
 #[test]
+fn a_replacement_allocates_nothing_for_each_match() {
+    let nested = "regexp_replace(".repeat(14) + "s" + &", '', 'a', 'g')".repeat(14);
+    run(&format!("{nested} <> ''"), "a".repeat(100));
+}
+
+#[test]
 fn text_that_the_parser_would_backtrack_or_recurse_on_is_refused() {
     let nested_columns = "SELECT 1 FROM JSON_TABLE('a', 'b' COLUMNS(";
     for text in [

@@ -15,7 +15,7 @@ use super::hedged_request::HedgedRequest;
 use super::stamping::{BATCHES_PER_WORKER, Stamping};
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Decider, Proposer};
-use crate::jobs::attach::unreplicated;
+use crate::leaving::unreplicated;
 use crate::progress::stall_timer::StallTimer;
 use crate::schemas::{Schemas, evolution_warning};
 

@@ -77,20 +77,27 @@ fn replace(operands: Vec<Expr>) -> Result<Expr> {
         true => (usize::MAX, Growth::Times(1 + replacement.len())),
         false => (1, Growth::Times(1 + replacement.matches('\\').count() + replacement.len() / 16)),
     };
+    let has_groups = pieces.iter().any(|it| matches!(it, Piece::Group(_)));
     let replace = Function::new(move |it| {
+        let mut groups = regex.capture_locations();
         map_texts(it, |text, _| {
             let (mut result, mut end) = (String::new(), 0);
-            for groups in regex.captures_iter(text).take(count) {
+            for found in regex.find_iter(text).take(count) {
                 // Each search may read all the rest of the text.
                 if it.cancelled.is_some_and(|flag| flag.load(Ordering::Relaxed)) {
                     return Err(PredicateError::Cancelled);
                 }
-                result += &text[end..groups.get_match().start()];
-                end = groups.get_match().end();
+                result += &text[end..found.start()];
+                end = found.end();
+                if has_groups {
+                    regex.captures_read_at(&mut groups, text, found.start());
+                }
                 for piece in &pieces {
                     match *piece {
                         Piece::Letter(letter) => result.push(letter),
-                        Piece::Group(at) => result += groups.get(at).map_or("", |it| it.as_str()),
+                        Piece::Group(at) => {
+                            result += groups.get(at).map_or("", |(from, to)| &text[from..to])
+                        }
                     }
                 }
             }

@@ -1,7 +1,7 @@
 //! Chooses the files whose managed copies outlast their place in a table.
 //!
 //! That a user has deleted or written a file is only inferred, and a restored disk can look just the same. So the
-//! choice rests on none of that evidence: every file that leaves is kept, unless the user has [accepted](super::acceptance) its loss.
+//! choice rests on none of that evidence: every file that leaves is kept, unless the user has accepted its loss.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use crate::cluster::views::Observer;
 const KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
 /// The version that this attach replaces, if that has managed copies.
-pub(super) fn replaced_by(job: JobId, catalog: &Catalog) -> Option<&Version> {
+pub(crate) fn replaced_by(job: JobId, catalog: &Catalog) -> Option<&Version> {
     let job = catalog.jobs().running(job)?;
     catalog.tables().named(&job.request.into).filter(|it| it.replicas.is_some())
 }
@@ -35,7 +35,7 @@ pub(crate) fn unreplicated(
 
 /// The files to keep, of those that `table` lacks of the version that it replaces. It tells of them in `summary`.
 /// The files of `table` that lie under `--input` are sorted.
-pub(super) fn leaving(
+pub(crate) fn leaving(
     table: &Table,
     is_erased: impl Fn(&TableFile, &Replicas) -> bool,
     summary: &mut Summary,
@@ -90,7 +90,7 @@ pub(super) fn leaving(
 }
 
 /// After a recovery, the catalog knows of a managed copy only once its worker has listed and read it.
-pub(super) fn has_searched_stores(version: &Version, cluster: Observer) -> bool {
+pub(crate) fn has_searched_stores(version: &Version, cluster: Observer) -> bool {
     version.replicas.as_ref().is_none_or(|it| !it.is_restored)
         || cluster
             .catalog()
@@ -100,7 +100,7 @@ pub(super) fn has_searched_stores(version: &Version, cluster: Observer) -> bool 
 }
 
 /// The command that frees the most room of what is kept, for an attach that lacks some.
-pub(super) fn way_to_make_room(cluster: Observer) -> Option<String> {
+pub(crate) fn way_to_make_room(cluster: Observer) -> Option<String> {
     let kept = cluster.catalog().tables().all_named().filter(|it| it.1.kept_until().is_some());
     let (name, version) = kept.max_by_key(|it| it.1.table.bytes())?;
     Some(format!(
