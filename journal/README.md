@@ -634,6 +634,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B966: a column called `current_depot` makes a new run append again](bug-b966-a-column-passes-for-the-clock.md)
 - [B967: a microbatch model loses its rows if its time is text](bug-b967-a-microbatch-loses-text-days.md)
 - [B968: Polars reads JSON as bytes, and a column of nulls as integers](bug-b968-polars-reads-other-types.md)
+- [B969: dbt skips a night whose source is a list of files](bug-b969-the-night-of-a-list-is-skipped.md)
 - [B970: a file that was moved to its managed copy's worker is dropped](bug-b970-a-moved-file-has-no-new-owner.md)
 - [B971: `recover` forgets a replicated file's later owners](bug-b971-recover-forgets-later-owners.md)
 - [B972: `export` and `load` change partition values](bug-b972-an-export-loses-partition-types.md)
